@@ -621,7 +621,10 @@ fn second_key(cluster: &Cluster) -> String {
 /// Makes it the offline backup of a voter whose last entries came after the backup `committed`.
 fn distrust_backup(cluster: &Cluster, dir: &str, committed: &str) {
     let mut backup = load_backup(cluster, dir);
-    backup.0.distrust_changes_since(&load_backup(cluster, committed).0.view);
+    backup
+        .0
+        .recovery
+        .distrust_changes_since(&backup.0.view, &load_backup(cluster, committed).0.view);
     backup.save(&cluster.dir().join(dir).join("control.state")).unwrap();
 }
 
@@ -713,7 +716,7 @@ async fn a_disk_that_one_restore_gave_up_does_not_put_the_steady_clock_ahead_in_
     let lag = |dir| {
         back_up(&cluster, dir);
         let Backup(state) = load_backup(&cluster, dir);
-        state.now.since(state.steady_now())
+        state.clock.now().since(state.clock.steady_now())
     };
     cluster.dev("down");
     restore(&cluster, &voters);

@@ -114,5 +114,5 @@ fn main() {
         }])
     });
     time(state, "destructions", findings);
-    println!("{} tenants have had a key destroyed", state.destructions.len());
+    println!("{} tenants have had a key destroyed", state.evidence.destructions().len());
 }

@@ -37,7 +37,8 @@ pub fn abandonment(after: &State, meant: &BTreeSet<NodeId>, ranges: Vec<LostRang
     let groups_with_one_copy = groups_with_fewer_than(Code::majority) - groups_with_no_copy;
     let mut may_be_lost = Vec::new();
     may_be_lost.extend(has(NodeKind::KeyVoter).then(|| CONTROL_RISK.into()));
-    let refilling = after.voters_refilling_audit().filter(|_| has(NodeKind::KeyVoter));
+    let refilling =
+        after.members.voters_refilling_audit(&after.view).filter(|_| has(NodeKind::KeyVoter));
     may_be_lost.extend(refilling.map(|id| {
         format!(
             "The audit: {} may have lost entries, such as reads under a revoked key. Any that only \

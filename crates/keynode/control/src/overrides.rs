@@ -106,7 +106,8 @@ pub fn check_restorer(restored: &State, order: &Order) -> Result<(), OverrideErr
 /// Whether a voter may skip its recovery. An order that was obeyed before skips no later one.
 pub fn judge_skip(logged: &State, order: Order, node: String) -> Result<bool, OverrideError> {
     check_token(logged, &order)?;
-    Ok(!logged.has_obeyed(&Command::Administer(skip_record(logged, order, node))))
+    let command = Command::Administer(skip_record(logged, order, node));
+    Ok(!logged.orders.has_obeyed(&logged.view, &command))
 }
 
 /// Voters that were added after the end of the longest log may be leading without the others.
@@ -149,7 +150,7 @@ pub fn check_witnesses(
              ones have forgotten. Start it, or mend its network. If it is gone for good, {way_out}."
         )
     };
-    let meant = logged.nodes_meant(&request.nodes, &request.zones)?;
+    let meant = logged.view.nodes_meant(&request.nodes, &request.zones)?;
     let blocker = |id| match logged.view.nodes.get(id) {
         Some(node) => Blocker::new("node-down", advice("name it in this order too")).on(&node.name),
         None => {
@@ -171,7 +172,7 @@ pub fn judge_abandonment(
 ) -> Result<(Option<Administer>, Abandonment), OverrideError> {
     check_token(logged, &request.order)?;
     check_format(logged)?;
-    let meant = logged.nodes_meant(&request.nodes, &request.zones)?;
+    let meant = logged.view.nodes_meant(&request.nodes, &request.zones)?;
     let name = |id: &NodeId| logged.view.nodes.get(id).map_or("", |node| &node.name);
     let mut blockers: Vec<_> = meant.intersection(running).map(name).map(node_is_up).collect();
     let is_named = |id: &NodeId| meant.contains(id) || logged.view.is_abandoned(*id);
@@ -194,8 +195,8 @@ pub fn judge_abandonment(
     let record =
         Administer { order: request.order.clone(), change: Administration::Abandon(nodes) };
     let mut after = logged.clone();
-    after.apply(logged.now, Command::Administer(record.clone()))?;
-    let is_new = !logged.has_obeyed(&Command::Administer(record.clone()));
+    after.apply(logged.clock.now(), Command::Administer(record.clone()))?;
+    let is_new = !logged.orders.has_obeyed(&logged.view, &Command::Administer(record.clone()));
     let report =
         Abandonment { has_leader: false, ..losses::abandonment(&after, &meant, Vec::new()) };
     Ok((is_new.then_some(record), report))

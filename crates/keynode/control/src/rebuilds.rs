@@ -51,7 +51,7 @@ pub(crate) fn lost_majority(state: &State, range: &RangeDescriptor) -> Option<BT
 /// Whether a range has lost a voter, and would stop without the present disk of `id` too.
 pub(crate) fn is_needed_for_majority(state: &State, id: NodeId) -> bool {
     let present = (id, state.view.nodes[&id].incarnation);
-    let mut ranges = state.directory.onward_from(&Position::default());
+    let mut ranges = state.placement.directory().onward_from(&Position::default());
     !is_gone(state, id)
         && ranges.any(|range| {
             let lost = lost_among(state, disks(range)).len();
@@ -67,9 +67,9 @@ pub fn voter_sets<'a>(
     state: &'a State,
     loads: &'a Loads,
 ) -> impl Iterator<Item = Cow<'a, RangeDescriptor>> {
-    let live = loads.iter().filter(|(node, _)| state.is_up(**node));
+    let live = loads.iter().filter(|(node, _)| state.view.is_up(**node));
     let current = live.flat_map(|(_, load)| &load.stopped_replicas).filter_map(|report| {
-        let listed = state.directory.onward_from(&report.range.span.start).next()?;
+        let listed = state.placement.directory().onward_from(&report.range.span.start).next()?;
         // In a change, the directory lists the old and the new voters together.
         let is_current = listed.generation <= report.range.generation
             || report.voters.iter().all(|(node, _)| listed.voters.contains(node));
@@ -81,7 +81,7 @@ pub fn voter_sets<'a>(
             Cow::Owned(RangeDescriptor { voters, incarnations, ..listed.clone() })
         })
     });
-    state.directory.onward_from(&Position::default()).map(Cow::Borrowed).chain(reported)
+    state.placement.directory().onward_from(&Position::default()).map(Cow::Borrowed).chain(reported)
 }
 
 /// The lost voters of each, by where it starts. This asks no node.
@@ -131,7 +131,7 @@ impl<'a> Found<'a> {
 /// Whether a voter that has shown no replica has left the range since `known`. Otherwise it may only
 /// be silent, or be a founder that has yet to get its replica.
 fn has_left(state: &State, known: &RangeDescriptor, node: NodeId, has_answered: bool) -> bool {
-    state.directory.onward_from(&known.span.start).next().is_some_and(|listed| {
+    state.placement.directory().onward_from(&known.span.start).next().is_some_and(|listed| {
         let is_newer = listed.generation > known.generation;
         if listed.voters.contains(&node) {
             let had_replica = disks(listed).any(|(id, disk)| id == node && disk != NO_REPLICA);
@@ -154,11 +154,12 @@ fn remnants<'a>(
         is_gone(node)
             || state.view.nodes.get(node).is_some_and(|it| it.incarnation > Incarnation::FIRST)
     };
-    let remnants = state.directory.onward_from(&Position::default()).filter(move |range| {
-        range.incarnations.is_empty()
-            && range.voters.iter().all(|node| is_gone(node) || replicas.contains_key(node))
-            && !living.iter().any(|at| at.span.contains(&range.span.start))
-    });
+    let remnants =
+        state.placement.directory().onward_from(&Position::default()).filter(move |range| {
+            range.incarnations.is_empty()
+                && range.voters.iter().all(|node| is_gone(node) || replicas.contains_key(node))
+                && !living.iter().any(|at| at.span.contains(&range.span.start))
+        });
     remnants.map(move |range| (range, range.voters.iter().copied().filter(has_changed).collect()))
 }
 
@@ -206,9 +207,10 @@ pub fn plan(
         let is_meant = best.range.span.start == listed.span.start && !lost.is_empty();
         (is_meant && ensure_heard(&listed.voters, &lost).is_ok()).then_some(lost)
     };
-    let lost_ranges = state.directory.onward_from(&Position::default()).filter_map(|listed| {
-        Some((listed, lost_majority(state, listed).or_else(|| lost_in_change(listed))?))
-    });
+    let lost_ranges =
+        state.placement.directory().onward_from(&Position::default()).filter_map(|listed| {
+            Some((listed, lost_majority(state, listed).or_else(|| lost_in_change(listed))?))
+        });
     let lost_ranges: Vec<_> = lost_ranges.chain(remnants(state, replicas, &living)).collect();
     let is_alive = |at: &&RangeDescriptor| lost_ranges.iter().all(|(lost, _)| lost != at);
     let mut rebuilds = Vec::new();
@@ -221,8 +223,12 @@ pub fn plan(
             continue;
         }
         let overlaps = |other: &&RangeDescriptor| other.span.intersect(&range.span).is_some();
-        let listed: Vec<_> =
-            state.directory.onward_from(&range.span.start).take_while(overlaps).collect();
+        let listed: Vec<_> = state
+            .placement
+            .directory()
+            .onward_from(&range.span.start)
+            .take_while(overlaps)
+            .collect();
         // A replica that a merge or a move has left behind counts only if nothing later has its rows.
         let mut later = hosted().chain(listed.iter().copied().filter(is_alive));
         if later.any(|at| at.generation > range.generation && at.span.contains(&range.span.start)) {

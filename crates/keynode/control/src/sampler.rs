@@ -48,7 +48,7 @@ impl Reading {
             }
         }
         let heard = loads.keys().copied().collect();
-        Self { at, time, jobs: state.jobs.clone(), heard, bytes_done }
+        Self { at, time, jobs: OrdMap::clone(&state.jobs), heard, bytes_done }
     }
 
     /// `None` if the node may have swept under an earlier leader, and has not said how much.
@@ -65,7 +65,9 @@ impl Reading {
         if let Some(record) = state.jobs.get(&tenant).filter(|it| it.id == job) {
             done.extend(self.bytes_done.get(&tenant).into_iter().flatten());
             done.extend(record.reports.iter().map(total));
-        } else if let Some(facts) = state.last_destruction(tenant).filter(|it| it.job == job) {
+        } else if let Some(facts) =
+            state.evidence.last_destruction(tenant).filter(|it| it.job == job)
+        {
             if facts.summed.is_some() {
                 let gain = |(node, report): &(NodeId, DiskReport)| {
                     let disks = state.view.disks_beside(*node).filter_map(|disk| {

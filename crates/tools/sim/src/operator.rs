@@ -327,7 +327,7 @@ pub(crate) async fn wind_down(cluster: Arc<Cluster>) {
 /// Whether an order that failed or got no answer has sent the node away after all.
 pub(crate) fn is_sent_away_late(cluster: &Cluster, node: NodeId) -> bool {
     cluster.unconfirmed_orders.lock().values().any(|meant| meant.contains(&node))
-        && cluster.state().nodes.get(&node).is_some_and(|record| record.stays_out)
+        && cluster.state().members.get(&node).is_some_and(|record| record.stays_out)
 }
 
 #[derive(Clone, Copy, PartialEq)]

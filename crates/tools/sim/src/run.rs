@@ -60,7 +60,7 @@ pub async fn run(code: Code) -> Report {
     }
     cluster.trace.note(if shape.storage_nodes >= 16 { "large-cluster" } else { "cluster" }, shape);
     let (clients, first_ranges) =
-        (Clients::start(&cluster).await, cluster.state().directory.range_count());
+        (Clients::start(&cluster).await, cluster.state().placement.directory().range_count());
     let (faultless, moves_nodes) = (rand::random_bool(0.1), rand::random_bool(0.6));
     let mut actors = JoinSet::new();
     actors.spawn(clients.clone().keep_asking(faultless));
@@ -78,7 +78,7 @@ pub async fn run(code: Code) -> Report {
     let resuming = actors.spawn(operator::resume_nodes(cluster.clone(), Resume::All));
     actors.spawn(follow_the_runbook(cluster.clone()));
     oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
-    if cluster.state().directory.range_count() > first_ranges {
+    if cluster.state().placement.directory().range_count() > first_ranges {
         cluster.trace.note("ranges-split", ());
     }
 

@@ -311,7 +311,9 @@ fn refuse_strangers_audit(node: &NodeConfig, Backup(state): &Backup) -> Result<(
 }
 
 fn committed_keys(Backup(state): &Backup) -> Vec<KeyName> {
-    let is_committed = |key: &KeyName| state.sure_key(key.tenant, key.version).is_some();
+    let is_committed = |key: &KeyName| {
+        state.keys.sure_key(&state.view, &state.recovery, key.tenant, key.version).is_some()
+    };
     live_keys(&state.view).into_iter().filter(is_committed).collect()
 }
 
@@ -389,7 +391,7 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let audit = copy_chains(&places.dir, &data_dir, &archived)
         .with_context(|| format!("cannot copy the audit to {}", data_dir.display()))?;
     if control {
-        backup.0.reopen_backups();
+        backup.0.backups.reopen_backups();
         keyfall_control::stage_restore(&disk, &backup)?;
     }
     let mut gaps = Vec::from_iter(lacking_keys(&keys.lacking));
@@ -428,7 +430,10 @@ fn check_token_is_unspent(Backup(state): &Backup, node: &NodeConfig) -> Result<(
         return Ok(());
     };
     let now = Timestamp::now();
-    let pin = state.pins_if_restored(now).find(|(id, _)| *id == identity.peer().node);
+    let pin = state
+        .members
+        .pins_if_restored(&state.view, now)
+        .find(|(id, _)| *id == identity.peer().node);
     ensure!(
         pin.is_none_or(|(_, pin)| pin.admits(identity.shown(), now)),
         "the join token of {} was already used on another host, or has expired; give this host a \
@@ -488,7 +493,8 @@ fn name_restorer(Backup(state): &mut Backup, file: &Path, session: &Session) -> 
         )
     })?;
     let entry = admins.hash_of(name).map(String::from);
-    state.view.restoration.confirmer = entry.clone().filter(|_| state.may_need_confirmation());
+    state.view.restoration.confirmer =
+        entry.clone().filter(|_| state.recovery.may_need_confirmation(&state.view));
     state.view.restoration.restorer = entry;
     Ok(())
 }

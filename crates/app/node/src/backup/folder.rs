@@ -183,7 +183,8 @@ impl Folder {
         let lacking = back_up_keys(keys, dir, backup_key, &live, may_have_forgotten).await?;
         // No later run would find a key that all have lost.
         let may_come = |key: &&KeyName| {
-            !self.is_node_stopped && !backup.0.has_lost_key(key.tenant, key.version)
+            !self.is_node_stopped
+                && !backup.0.members.has_lost_key(&backup.0.view, key.tenant, key.version)
         };
         if let Some(KeyName { version, fingerprint, .. }) = lacking.iter().find(may_come) {
             bail!(
@@ -230,7 +231,11 @@ impl Folder {
         let audit_entries = audit.entries.values().sum();
         let is_copy_on_write = !keyfall_disk::overwrites_in_place(&dir.join("keys"))?;
         Ok(Updated {
-            step: backup.0.end_of_backup(!lacking.is_empty(), is_copy_on_write),
+            step: backup.0.backups.end_of_backup(
+                &backup.0.view,
+                !lacking.is_empty(),
+                is_copy_on_write,
+            ),
             live_keys: live,
             erased_keys,
             audit_entries,
@@ -277,7 +282,7 @@ fn check_is_there(
     found: Option<&Backup>,
     Backup(state): &Backup,
 ) -> Result<()> {
-    let Some(made) = state.backup_revision(place) else { return Ok(()) };
+    let Some(made) = state.backups.backup_revision(place) else { return Ok(()) };
     ensure!(
         found.is_none_or(|Backup(found)| found.view.revision >= made),
         "{} has an older backup than the last one that was made there, which may be on another \
@@ -298,14 +303,17 @@ fn check_is_there(
 
 pub fn destroyed(Backup(state): &Backup) -> impl Fn(&KeyName) -> bool + use<> {
     let state = state.clone();
-    move |key| state.has_destroyed(key.tenant, key.version, key.fingerprint)
+    move |key| state.keys.has_destroyed(&state.view, key.tenant, key.version, key.fingerprint)
 }
 
 /// The folder's own state does not vouch for the key, and control has given its number to another.
 fn was_made_in_vain(key: &KeyName, Backup(folder): &Backup, Backup(control): &Backup) -> bool {
     let KeyName { tenant, version, fingerprint } = *key;
-    folder.sure_key(tenant, version) != Some(fingerprint)
-        && control.sure_key(tenant, version).is_some_and(|real| real != fingerprint)
+    let sure_key = |state: &keyfall_control::state::State| {
+        state.keys.sure_key(&state.view, &state.recovery, tenant, version)
+    };
+    sure_key(folder) != Some(fingerprint)
+        && sure_key(control).is_some_and(|real| real != fingerprint)
 }
 
 /// A restored control makes a new credential key under each number that the lost one had used, and
@@ -328,7 +336,8 @@ fn erasable_chains(earlier: Option<&Backup>, backup: &Backup, held: &[String]) -
 
 fn certified_heads(Backup(state): &Backup) -> impl Iterator<Item = &ChainHead> {
     state
-        .certified_heads
+        .evidence
+        .certified_heads()
         .values()
         .filter(|head| !state.view.has_archived(&head.chain, head.entries))
 }

@@ -7,6 +7,7 @@ mod deputies;
 mod disks;
 mod origins;
 mod pairing;
+mod questions;
 mod registry;
 mod rights;
 mod sources;
@@ -28,6 +29,7 @@ use keyfall_types::{
     Revision, Start, SurveyId, TenantId, Timestamp,
 };
 pub use pairing::Pairing;
+pub use questions::EVERY_DISK;
 pub use registry::{Act, KeyEnd, KeyHistory, Resumption};
 pub use rights::{Action, KeyTerms, Resource, Rights};
 use serde::{Deserialize, Serialize};

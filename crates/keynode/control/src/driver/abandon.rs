@@ -29,7 +29,7 @@ impl Service {
     pub async fn abandon(self: Arc<Self>, _: Peer, request: Abandon) -> ControlResult<Abandonment> {
         let Abandon { order, nodes, zones, dry_run } = request;
         let state = self.read().await?;
-        let meant = state.nodes_meant(&nodes, &zones)?;
+        let meant = state.view.nodes_meant(&nodes, &zones)?;
         let lapse = self.await_lapse_or_renewal(&state, &meant);
         tokio::try_join!(self.refuse_if_running(&state, &meant), lapse.map(Ok))?;
         let nodes = AbandonedNodes { nodes: meant.iter().copied().collect(), is_in_effect: false };
@@ -59,7 +59,7 @@ impl Service {
     ) -> ControlResult<()> {
         let blocker = async |id: &NodeId| {
             // A process answers for its dead disks too. If it renews for another, the lease alone decides.
-            let renews = state.view.disks_beside(*id).any(|it| it != *id && state.is_up(it));
+            let renews = state.view.disks_beside(*id).any(|it| it != *id && state.view.is_up(it));
             let runs = !renews
                 && !state.view.is_abandoned(*id)
                 && self.net.is_running(*id, PING_TIMEOUT).await;
@@ -73,8 +73,8 @@ impl Service {
     /// A node that has just died counts as up until its lease runs out.
     async fn await_lapse_or_renewal(&self, before: &State, nodes: &BTreeSet<NodeId>) {
         let is_decided = |now: &State| {
-            nodes.iter().all(|id| !now.is_up(*id))
-                || nodes.iter().any(|id| now.nodes[id].renewals != before.nodes[id].renewals)
+            nodes.iter().all(|id| !now.view.is_up(*id))
+                || nodes.iter().any(|id| now.members[id].renewals != before.members[id].renewals)
         };
         let patience = before.view.settings.lease * LEASES_TO_LAPSE;
         _ = timeout(patience, self.replica.wait_until(is_decided)).await;

@@ -139,7 +139,7 @@ impl Service {
 
     /// A restored state may be outdated until every disk has been heard (rule 14).
     async fn once_current<T>(&self, chore: impl Future<Output = T>) -> T {
-        self.replica.wait_until(|state| !state.awaits_disks()).await;
+        self.replica.wait_until(|state| !state.view.awaits_disks()).await;
         chore.await
     }
 
@@ -153,8 +153,9 @@ impl Service {
 
     /// After a change of leader, the last few may be recorded twice.
     async fn record_actions(&self) -> ControlResult<()> {
-        self.replica.wait_until(|state| !state.unrecorded.is_empty()).await;
-        let State { recorded, unrecorded, .. } = self.replica.state();
+        self.replica.wait_until(|state| !state.audit.unrecorded().is_empty()).await;
+        let queue = self.replica.state().audit;
+        let (recorded, unrecorded) = (queue.recorded(), queue.unrecorded().clone());
         let actions: Vec<_> =
             until_bytes(unrecorded.iter().take(MAX_ACTIONS_PER_CALL), ACTION_BYTES_PER_CALL)
                 .cloned()
@@ -168,8 +169,8 @@ impl Service {
 
     /// Waits until the audit holds every action so far.
     pub async fn audit_caught_up(&self) {
-        let count = self.replica.with(|state| state.recorded + state.unrecorded.len() as u64);
-        self.replica.wait_until(|state| state.recorded >= count).await;
+        let count = self.replica.with(|state| state.audit.action_count());
+        self.replica.wait_until(|state| state.audit.recorded() >= count).await;
     }
 
     /// Whatever opened the job, and whoever led then.
@@ -198,7 +199,7 @@ impl Service {
         if !to_advance.is_empty() {
             self.commit(Command::Advance(to_advance)).await?;
         }
-        for (id, survey) in &state.surveys {
+        for (id, survey) in state.surveys.iter() {
             if let SurveyPurpose::Count { started_at } = survey.purpose
                 && now.since(started_at) > COUNT_LIFETIME
             {
@@ -210,8 +211,13 @@ impl Service {
             return Ok(());
         }
         let (order, rekey) = (Order::by(CLUSTER_ACTOR), KeyOrder::Rekey(()));
-        self.commit_key_change(&order, &state.tenants_to_rekey(now), &rekey).await?;
-        let to_rotate = state.tenants.iter().filter(|(_, record)| {
+        self.commit_key_change(
+            &order,
+            &state.keys.tenants_to_rekey(&state.view, &state.jobs, now),
+            &rekey,
+        )
+        .await?;
+        let to_rotate = state.keys.tenants().iter().filter(|(_, record)| {
             // A version that was made under a clock that was ahead would otherwise stay as long.
             let age_s = now.0.abs_diff(record.active().created_at.0) / 1000;
             record.rotate_every_s.is_some_and(|every| age_s >= every)
@@ -241,8 +247,8 @@ impl Service {
             && without_room == planning.lock().without_room
             && state.view.degraded_groups().next().is_none()
             && !planner::has_work_for_deputies(&state)
-            && state.staying_storage().all(|(id, _)| state.view.is_fit(id))
-            && !state.storage_members().any(|(id, _)| state.is_drain_stuck(id))
+            && state.view.staying_storage().all(|(id, _)| state.view.is_fit(id))
+            && !state.view.storage_members().any(|(id, _)| state.is_drain_stuck(id))
             && (&shares, &state.view.conditions) == (&planning.lock().shares, &seen.conditions)
         {
             return Ok(());
@@ -269,9 +275,15 @@ fn unfenced(state: &State) -> impl Iterator<Item = (TenantId, Revision)> {
 
 /// The destructions whose erasure every live key node has confirmed, or had time to.
 fn certifiable(state: &State) -> impl Iterator<Item = u64> {
-    let serials = state.uncertified.iter().copied().filter(|_| state.may_issue_certificates());
+    let serials = state
+        .evidence
+        .uncertified()
+        .iter()
+        .copied()
+        .filter(|_| state.recovery.may_issue_certificates(&state.view));
     serials.filter(|serial| {
-        let facts = &state.destructions[serial];
-        state.is_erased_where_up(facts) || state.now.since(facts.destroyed_at) > ERASURE_WAIT
+        let facts = &state.evidence.destructions()[serial];
+        state.evidence.is_erased_where_up(&state.view, &state.members, facts)
+            || state.clock.now().since(facts.destroyed_at) > ERASURE_WAIT
     })
 }

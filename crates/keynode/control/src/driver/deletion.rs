@@ -65,7 +65,7 @@ impl Service {
     ) -> ControlResult<bool> {
         let state = self.read().await?;
         Ok(being_emptied(&state).any(|id| id == tenant)
-            && state.uncleared_deletion(tenant).is_none())
+            && state.keys.uncleared_deletion(tenant).is_none())
     }
 
     /// Tenants take turns at random, so that one that cannot go on holds up no other.
@@ -91,7 +91,7 @@ impl Service {
         // No gateway may still take the tenant's access keys when its buckets are found to be gone.
         self.fence().await;
         // A client may have set a lock between the order's count and that fence.
-        if let Some(order) = state.uncleared_deletion(tenant) {
+        if let Some(order) = state.keys.uncleared_deletion(tenant) {
             let step = match self.count(tenant, COUNT_WAIT).await? {
                 (data, _) if data.held_versions > 0 => DeletionStep::Cancel(tenant),
                 (_, true) => DeletionStep::Cleared((tenant, order)),

@@ -16,20 +16,26 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_POLL: Duration = Duration::from_secs(10);
 
 fn has_jobs_to_watch(state: &State) -> bool {
-    state.jobs.len() + state.uncertified.len() + state.announced_as_blocked().len() > 0
+    state.jobs.len()
+        + state.evidence.uncertified().len()
+        + state.webhook.announced_as_blocked().len()
+        > 0
 }
 
 impl Service {
     pub fn serve_events(self: &Arc<Self>) {
-        self.handle(
-            |service, _, GetWebhook| async move { Ok(service.read().await?.webhook_state()) },
-        );
+        self.handle(|service, _, GetWebhook| async move {
+            Ok(service.read().await?.webhook.webhook_state())
+        });
         self.handle(|service, _, AwaitEvents| async move {
-            timeout(LONGEST_POLL, service.replica.wait_until(State::has_waiting_events))
-                .await
-                .ok()?;
+            timeout(
+                LONGEST_POLL,
+                service.replica.wait_until(|state| state.webhook.has_waiting_events()),
+            )
+            .await
+            .ok()?;
             service.group().ok().filter(|group| group.is_leader())?;
-            Some(service.read().await.ok()?.webhook_state())
+            Some(service.read().await.ok()?.webhook.webhook_state())
         });
         self.handle(|service, _, report: ReportDelivery| async move {
             service.commit(Command::Notices(vec![Notice::Delivery(report)])).await

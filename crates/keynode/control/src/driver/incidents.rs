@@ -45,20 +45,22 @@ impl Service {
 
     /// A chore.
     pub async fn advance_incidents(&self) -> ControlResult<()> {
-        self.replica.wait_until(|state| state.open_thefts().next().is_some()).await;
+        self.replica.wait_until(|state| state.view.open_thefts().next().is_some()).await;
         let reporter = self.reporter();
-        for (number, theft) in reporter.state.open_thefts() {
+        for (number, theft) in reporter.state.view.open_thefts() {
             for step in theft.open_steps().filter(|step| reporter.is_step_done(theft, *step)) {
                 // The step has ended only once no node acts on an earlier view.
                 self.fence().await;
                 self.commit(Command::FinishStep((number, step))).await?;
             }
         }
-        for (number, _) in reporter.state.open_thefts() {
+        for (number, _) in reporter.state.view.open_thefts() {
             let state = self.replica.state();
             let Some(theft) = state.view.thefts.get(&number) else { continue };
-            let (tenants, change) =
-                (state.tenants_to_reprotect(theft), KeyOrder::Reprotect { again: true });
+            let (tenants, change) = (
+                state.keys.tenants_to_reprotect(&state.view, theft),
+                KeyOrder::Reprotect { again: true },
+            );
             self.commit_key_change(&order_for(number, theft), &tenants, &change).await?;
         }
         sleep(TICK).await;
@@ -68,14 +70,14 @@ impl Service {
     /// A chore of its own, since the checks before an eviction may take minutes.
     pub async fn evict_stolen_nodes(&self) -> ControlResult<()> {
         let is_due = |theft: &Theft| theft.awaits(TheftStep::ShutOut);
-        self.replica.wait_until(|state| state.open_thefts().any(|(_, it)| is_due(it))).await;
+        self.replica.wait_until(|state| state.view.open_thefts().any(|(_, it)| is_due(it))).await;
         let (reporter, mut pause) = (self.reporter(), TICK);
-        for (_, theft) in reporter.state.open_thefts().filter(|(_, it)| is_due(it)) {
+        for (_, theft) in reporter.state.view.open_thefts().filter(|(_, it)| is_due(it)) {
             if reporter.is_step_done(theft, TheftStep::ShutOut) || reporter.needs_stolen_node(theft)
             {
                 continue;
             }
-            let node = reporter.state.name_of_stolen(theft.stolen()).into();
+            let node = reporter.state.view.name_of_stolen(theft.stolen()).into();
             let evict =
                 ChangeNode { order: Order::by(CLUSTER_ACTOR), node, change: NodeChange::Evict };
             if let Err(error) = Box::pin(self.change_node(evict)).await {

@@ -35,7 +35,8 @@ pub(super) fn log_notice(state: &State, notice: &Notice) {
 
 /// Of the jobs that lack a certificate.
 fn phases(state: &State) -> BTreeMap<(TenantId, JobId), &'static str> {
-    let destroyed = state.uncertified.iter().map(|serial| &state.destructions[serial]);
+    let destroyed =
+        state.evidence.uncertified().iter().map(|serial| &state.evidence.destructions()[serial]);
     let open = state.jobs.iter().map(|(tenant, job)| {
         let phase = match job.stage {
             Stage::Sweeping => "sweeping",
@@ -66,7 +67,8 @@ impl Service {
             }
             logged = present;
             let is_same = |next: &State| {
-                next.jobs.ptr_eq(&state.jobs) && next.uncertified.ptr_eq(&state.uncertified)
+                next.jobs.ptr_eq(&state.jobs)
+                    && next.evidence.uncertified().ptr_eq(state.evidence.uncertified())
             };
             self.replica.wait_until(|next| !is_same(next)).await;
         }

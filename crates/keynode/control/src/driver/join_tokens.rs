@@ -30,7 +30,7 @@ impl Service {
             state.view.nodes.get(&peer.node).is_some_and(|node| node.start > Start(0));
         // A restored control has forgotten who had started.
         let may_have = request.disk.is_some() || state.view.nodes.contains_key(&peer.node);
-        let is_new = !(has_started || state.was_restored() && may_have);
+        let is_new = !(has_started || state.recovery.was_restored() && may_have);
         let terms = self.terms_shown_by(peer, proof)?;
         // A node that has joined cannot change its kind.
         if !state.view.nodes.contains_key(&peer.node)

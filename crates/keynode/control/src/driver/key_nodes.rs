@@ -50,14 +50,19 @@ impl Service {
         self.handle(Self::learn_keys);
         self.handle(Self::must_erase_keys);
         self.handle(|service, peer, MayHaveForgottenKeys| async move {
-            Ok(service.read().await?.has_gone_back_without(peer.node))
+            let state = service.read().await?;
+            Ok(state.recovery.has_gone_back_without(&state.members, peer.node))
         });
         self.handle_relayed(|service, peer, OtherKeysFolder| async move {
             service.commit(Command::Keys(KeyCommand::OtherKeysFolder(peer.node))).await
         });
         self.handle(|service, _, SignCertificate { serial }| async move {
             let is_issued = |state: &State| {
-                state.destructions.get(&serial).is_some_and(|facts| facts.issued.is_some())
+                state
+                    .evidence
+                    .destructions()
+                    .get(&serial)
+                    .is_some_and(|facts| facts.issued.is_some())
             };
             timeout(CATCH_UP_WAIT, service.replica.wait_until(is_issued)).await.ok()?;
             let contents = report::certificate(&service.replica.state(), serial)?;
@@ -73,9 +78,10 @@ impl Service {
             }
             service.commit_keys(KeyCommand::ArchiveAudit(order)).await
         });
-        self.handle(
-            |service, _, ListBackups| async move { Ok(service.read().await?.backup_infos()) },
-        );
+        self.handle(|service, _, ListBackups| async move {
+            let state = service.read().await?;
+            Ok(state.backups.backup_infos(&state.keys))
+        });
         self.handle(|service, _, ListArchived| async move {
             Ok(service.read().await?.view.archived_chains.values().cloned().collect())
         });
@@ -98,8 +104,10 @@ impl Service {
     ) -> ControlResult<Prepared> {
         if !versions.is_empty() {
             // Each such node renews its lease, or loses it.
-            let heard = self.replica.wait_until(|state| !state.expects_word_on_lost_end());
-            _ = timeout(self.replica.with(State::longest_lease), heard).await;
+            let heard = self.replica.wait_until(|state| {
+                !state.recovery.expects_word_on_lost_end(&state.view, &state.members)
+            });
+            _ = timeout(self.replica.with(|state| state.view.longest_lease()), heard).await;
         }
         let state = self.replica.state();
         let holders = state.view.key_holders();
@@ -107,13 +115,14 @@ impl Service {
             return Ok(Prepared { fingerprints: Vec::new(), holders });
         }
         state.check_current()?;
-        let unheard = state.nodes_with_unheard_keys();
-        let follows_others = |(tenant, _): &(TenantId, _)| state.tenants.contains_key(tenant);
+        let unheard = state.members.nodes_with_unheard_keys(&state.view, &state.recovery);
+        let follows_others =
+            |(tenant, _): &(TenantId, _)| state.keys.tenants().contains_key(tenant);
         if !unheard.is_empty() && versions.iter().any(follows_others) {
             return Err(ControlError::Blocked(self.reporter().unheard_keys(&unheard)));
         }
         if versions.iter().any(follows_others) {
-            state.check_key_numbers()?;
+            state.recovery.check_key_numbers(&state.view, &state.members)?;
         }
         let asked = PrepareKeys { versions, holders: holders.clone() };
         let why = match self.ask_own_node(asked, PREPARE_TIMEOUT).await {
@@ -131,10 +140,15 @@ impl Service {
 
     /// A chore.
     pub async fn make_cluster_keys(&self) -> ControlResult<()> {
-        self.replica.wait_until(|state| state.due_cluster_key().is_some()).await;
+        self.replica
+            .wait_until(|state| state.keys.due_cluster_key(&state.view, &state.recovery).is_some())
+            .await;
         // The first tenant would make a first credential key too.
         let _turn = self.making_keys.lock().await;
-        self.make_cluster_key(self.replica.with(State::due_cluster_key)).await
+        self.make_cluster_key(
+            self.replica.with(|state| state.keys.due_cluster_key(&state.view, &state.recovery)),
+        )
+        .await
     }
 
     /// When every tenant's key is revoked, a key node may have been read.
@@ -142,8 +156,9 @@ impl Service {
         // The chore may be replacing it.
         let _turn = self.making_keys.lock().await;
         let state = self.replica.state();
-        let is_due = state.is_credential_key_leaked() || !state.has_new_credential_key_since(order);
-        let next = state.next_credential_key().filter(|_| is_due);
+        let is_due = state.view.is_credential_key_leaked()
+            || !state.orders.has_new_credential_key_since(&state.keys, order);
+        let next = state.view.next_credential_key().filter(|_| is_due);
         self.make_cluster_key(next).await
     }
 
@@ -161,7 +176,8 @@ impl Service {
     ) -> ControlResult<Revision> {
         let state = self.read().await?;
         // An earlier start may have reported for a directory that stood in for this disk.
-        if state.awaits_known_keys(peer.node) || state.takes_reports_of_keys() && !ahead.is_empty()
+        if state.members.awaits_known_keys(&state.recovery, peer.node)
+            || state.recovery.takes_reports_of_keys() && !ahead.is_empty()
         {
             for command in KeyCommand::for_known_keys(peer.node, start, ahead, state.format()) {
                 self.commit_keys(command).await?;
@@ -180,7 +196,7 @@ impl Service {
             return Ok(false);
         }
         if asked.has_erased {
-            if !state.is_last_disk(peer.node, asked.disk) {
+            if !state.members.is_last_disk(&state.view, peer.node, asked.disk) {
                 return Ok(false);
             }
             let name = state.view.nodes[&peer.node].name.clone();

@@ -32,7 +32,7 @@ const EXPIRY_CHECKS_PER_LEASE: u32 = 20;
 pub(super) type QueuedRenewal = ((NodeId, Renewal), oneshot::Sender<ControlResult<Grant>>);
 
 fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
-    renewals.last(node) + state.longest_lease()
+    renewals.last(node) + state.view.longest_lease()
 }
 
 /// A former key node may have kept the credential key, and the view has what else goes into
@@ -95,7 +95,7 @@ impl Service {
             return Err(ControlError::Invalid(why));
         }
         let reads = request.reads;
-        self.replica.with(|state| state.check_release(reads))?;
+        self.replica.with(|state| state.view.check_release(reads))?;
         self.await_migration(peer.node, reads).await?;
         let request = self.check_join_token(peer, request).await?;
         self.refuse_twin(peer.node, &request).await?;
@@ -115,7 +115,7 @@ impl Service {
         let node = state.view.nodes.get(&id).filter(|node| {
             node.start > Start(0)
                 && request.follows.is_none_or(|start| start == node.start)
-                && !state.is_registered(id, request.nonce)
+                && !state.members.is_registered(id, request.nonce)
         });
         // A disk takes its node's other disks along to a new address.
         let disks = state.view.disks_beside(id).map(|disk| (disk, &state.view.nodes[&disk]));
@@ -125,7 +125,7 @@ impl Service {
             Vec::from_iter(node.map(|it| (id, it)).into_iter().chain(elsewhere.take(1)))
         {
             if let Ok(Some(nonce)) = self.net.call(id, WhichProcess, PROBE_TIMEOUT).await
-                && state.is_registered(id, nonce)
+                && state.members.is_registered(id, nonce)
             {
                 return Err(ControlError::Invalid(format!(
                     "{} is running already, at {}; stop that process first, or give this one an \
@@ -138,7 +138,7 @@ impl Service {
     }
 
     fn note_stored_view(&self, node: NodeId, revision: Revision) {
-        if self.replica.with(|state| state.would_be_asked(node)) {
+        if self.replica.with(|state| state.view.would_be_asked(node)) {
             self.view_stored.send_if_modified(|newest| {
                 std::mem::replace(newest, revision.max(*newest)) < revision
             });
@@ -157,7 +157,7 @@ impl Service {
     async fn renew(self: Arc<Self>, node: NodeId, request: Renew) -> ControlResult<Grant> {
         self.check_leader().await?;
         // A migration raises the format without asking a node that was left running on an old release.
-        if self.replica.with(|state| state.check_release(request.reads)).is_err() {
+        if self.replica.with(|state| state.view.check_release(request.reads)).is_err() {
             return Ok(Grant::Superseded);
         }
         self.note_stored_view(node, request.renewal.stored_view);
@@ -208,12 +208,12 @@ impl Service {
             }
             let outcome = self.propose(Command::Renew(renewals)).await;
             let (serving, voters): (Vec<_>, Vec<_>) = self.replica.with(|state| {
-                let serving = state.storage_members().filter(|(_, node)| node.up);
+                let serving = state.view.storage_members().filter(|(_, node)| node.up);
                 let serving = keyfall_proto::view::one_of_each_node(serving.map(|(id, _)| id));
                 (serving.collect(), state.view.key_voters().collect())
             });
             let common_time = clocks.common_time(&serving, &voters);
-            let least_time = self.replica.with(State::least_time);
+            let least_time = self.replica.with(|state| state.clock.least_time(&state.view));
             let most_at_work = self.pacing.lock().congestion.most_at_work();
             for (index, reply) in replies.into_iter().enumerate() {
                 _ = reply.send(match &outcome {
@@ -243,18 +243,22 @@ impl Service {
     /// The storage nodes' clocks count, since S3's clients must agree with those. Voters only confirm them.
     async fn note_clock_lead(&self, clocks: &Clocks, serving: &[NodeId], voters: &[NodeId]) {
         let of_voters = clocks.times_of(voters);
-        let of_rules = self
-            .replica
-            .with(|state| state.new_lead_of_rules(&clocks.all_of(serving)?, &of_voters));
+        let of_rules = self.replica.with(|state| {
+            state.clock.new_lead_of_rules(&state.view, &clocks.all_of(serving)?, &of_voters)
+        });
         if let Some(lead) = of_rules {
             _ = self.propose(Command::LeadOfRules(lead)).await;
         }
-        let lead = self.replica.with(|state| state.new_clock_lead(&clocks.all_of(serving)?));
+        let lead = self
+            .replica
+            .with(|state| state.clock.new_clock_lead(&state.view, &clocks.all_of(serving)?));
         if let Some(lead) = lead {
             // After a failure, the next renewals bring it up again.
             _ = self.propose(Command::ClockLead(lead)).await;
         }
-        if let Some(lag) = self.replica.with(|state| state.new_clock_lag(&clocks.all_of(serving)?))
+        if let Some(lag) = self
+            .replica
+            .with(|state| state.clock.new_clock_lag(&state.view, &clocks.all_of(serving)?))
         {
             _ = self.propose(Command::ClockLag(lag)).await;
         }
@@ -270,7 +274,7 @@ impl Service {
             .nodes
             .iter()
             .filter(|(id, node)| node.up && lease_end(&state, &renewals, **id) <= now);
-        let ended: Vec<_> = ended.map(|(id, _)| (*id, state.nodes[id].renewals)).collect();
+        let ended: Vec<_> = ended.map(|(id, _)| (*id, state.members[id].renewals)).collect();
         if ended.is_empty() { Ok(()) } else { self.commit(Command::Expire(ended)).await }
     }
 
@@ -287,23 +291,23 @@ impl Service {
         let mut stored = self.fences_in_force.subscribe();
         let mut outwaited = Vec::new();
         // A new leader, or a repeated order, need not outwait the renewals since.
-        let all_ended = renewals.last_without(revision) + state.longest_lease();
+        let all_ended = renewals.last_without(revision) + state.view.longest_lease();
         for (id, node) in state.view.nodes.iter().filter(|(_, node)| node.up) {
             // A later start says nothing for this one, which may run on, cut off.
             let suffices =
                 |(start, at): &(Start, Revision)| *start == node.start && *at >= revision;
             // An earlier leader may have heard of it.
-            let is_logged = suffices(&state.nodes[id].fenced);
+            let is_logged = suffices(&state.members[id].fenced);
             let acknowledged =
                 stored.wait_for(|stored| is_logged || stored.get(id).is_some_and(suffices));
             let end = lease_end(&state, &renewals, *id);
             if timeout_at(end.min(all_ended), acknowledged).await.is_err() && end <= all_ended {
-                outwaited.push((*id, state.nodes[id].renewals));
+                outwaited.push((*id, state.members[id].renewals));
             }
         }
         // A process that was replaced may run on, cut off.
         if let Some(asked) = renewals.last_of_earlier_starts {
-            sleep_until(all_ended.min(asked + state.longest_lease())).await;
+            sleep_until(all_ended.min(asked + state.view.longest_lease())).await;
         }
         if !outwaited.is_empty() {
             // So that the operator's next command already finds those nodes down.

@@ -129,7 +129,10 @@ impl Control {
         let staged = Staged::load(&config.member.disk).await?.map(Arc::new);
         // Control's log would show a spent token's host the backup before any replica has applied it.
         if let Some(state) = staged.as_deref().map(Staged::state) {
-            net.set_pins(state.view.revision, state.pins_if_restored(Timestamp::now()));
+            net.set_pins(
+                state.view.revision,
+                state.members.pins_if_restored(&state.view, Timestamp::now()),
+            );
         }
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         Offer::new(net.me(), config.genesis.as_ref(), staged.as_deref()).tell(&net);

@@ -25,19 +25,22 @@ impl Service {
         });
         self.handle_relayed(|service, peer, CatalogsErased { start }| async move {
             // A node asks for as long as it hands copies over, which need not go in the log.
-            service.read().await?.check_catalogs_erased(peer.node, start)?;
+            let state = service.read().await?;
+            state.members.check_catalogs_erased(&state.view, peer.node, start)?;
             service.commit(Command::CatalogsErased((peer.node, start))).await
         });
         self.handle_relayed(|service, _, ReportRanges { mut ranges }| async move {
             service.check_leader().await?;
-            service.replica.with(|state| ranges.retain(|range| state.directory.is_news(range)));
+            service
+                .replica
+                .with(|state| ranges.retain(|range| state.placement.directory().is_news(range)));
             if ranges.is_empty() { Ok(()) } else { service.commit(Command::Ranges(ranges)).await }
         });
         self.handle_relayed(|service, _, ReportSurveys { findings }| async move {
             service.commit(Command::Findings(findings)).await
         });
         self.handle(|service, _, FindRanges { from, limit }| async move {
-            let directory = service.replica.with(|state| state.directory.clone());
+            let directory = service.replica.with(|state| state.placement.directory().clone());
             let limit = MAX_RANGES_PER_REPLY.min(limit as usize);
             match directory.range_count() {
                 0 => Err(ControlError::NotLeader(None)),
@@ -45,12 +48,13 @@ impl Service {
             }
         });
         self.handle_relayed(|service, _, FindHolders(group)| async move {
-            Ok(service.read().await?.possible_holders(group))
+            let state = service.read().await?;
+            Ok(state.members.possible_holders(&state.view, group))
         });
         self.handle_relayed(|service, _, FindFingerprints(keys)| async move {
             let state = service.read().await?;
             let find = |(tenant, version)| {
-                Some(state.tenants.get(&tenant)?.versions.get(&version)?.fingerprint)
+                Some(state.keys.tenants().get(&tenant)?.versions.get(&version)?.fingerprint)
             };
             Ok(keys.into_iter().map(find).collect())
         });
@@ -74,8 +78,8 @@ impl Service {
             let mut sweeps = load.iter().flat_map(|load| &load.sweeps);
             sweeps.any(|(id, it)| *id == tenant && it.copies_left > 0 && it.trouble.is_none())
         };
-        if state.needs_early_survey(tenant, asked.after)
-            && !state.unreported(&state.jobs[&tenant]).any(is_sweeping)
+        if state.jobs.needs_early_survey(tenant, asked.after)
+            && !state.jobs.unreported(&state.view, &state.jobs[&tenant]).any(is_sweeping)
         {
             self.commit(Command::SurveyEarly((tenant, asked.after))).await?;
         }

@@ -38,9 +38,9 @@ pub(super) fn tenant_ids(
 ) -> ControlResult<Vec<TenantId>> {
     match tenants {
         Tenants::All => Ok(match order {
-            Some(order) => state.all_tenants_meant(order),
+            Some(order) => state.orders.all_tenants_meant(&state.view, &state.keys, order),
             None => {
-                let ids = state.tenant_names.values().copied();
+                let ids = state.keys.tenant_names().values().copied();
                 ids.filter(|id| !state.view.tenants[id].is_emptied()).collect()
             }
         }),
@@ -172,8 +172,9 @@ impl Service {
     /// Key voters on old disks go by most storage nodes, which report their views as they renew.
     async fn await_end_of_trust(&self) -> ControlResult<()> {
         let (revision, lease) =
-            (self.replica.trust_ended_at(), self.replica.with(State::longest_lease));
-        let blockers = |state: &State| state.nodes_that_could_confirm_trust(revision);
+            (self.replica.trust_ended_at(), self.replica.with(|state| state.view.longest_lease()));
+        let blockers =
+            |state: &State| state.members.nodes_that_could_confirm_trust(&state.view, revision);
         let stored = self.replica.wait_until(|state| blockers(state).is_empty());
         timeout(lease, stored).await.or_else(|_| match self.replica.with(blockers) {
             blockers if blockers.is_empty() => Ok(()),
@@ -228,7 +229,7 @@ impl Service {
         NoteKeyUses(mut ids): NoteKeyUses,
     ) -> ControlResult<()> {
         let (state, now) = (self.read().await?, keyfall_types::Timestamp::now());
-        ids.retain(|id| state.is_use_news(id, now));
+        ids.retain(|id| state.access.is_use_news(&state.view, id, now));
         if ids.is_empty() { Ok(()) } else { self.commit(Command::KeysUsed(ids)).await }
     }
 
@@ -254,7 +255,7 @@ impl Service {
         check_count(&names)?;
         let turn = self.making_keys.lock().await;
         let state = self.read().await?;
-        state.check_repeated_creation(&order, &names)?;
+        state.orders.check_repeated_creation(&state.view, &state.keys, &order, &names)?;
         let new = state.new_tenant_names(&names)?;
         let ids: Vec<_> = new.iter().map(|_| TenantId(rand::random_range(1..u64::MAX))).collect();
         let lacks_credential_key = state.view.credential_key.is_none() && !new.is_empty();
@@ -283,12 +284,13 @@ impl Service {
         let mut shown_again = Vec::new();
         let created = |tenant: String| {
             let id = state.tenant_named(&tenant)?;
-            let record = &state.tenants[&id];
-            let keys = record.access_keys.iter().map(|(id, _)| id);
+            let record = &state.keys.tenants()[&id];
+            let keys = state.access.keys_of(id).iter().map(|(id, _)| id);
             let keys = keys.filter_map(|id| Some((id, &state.view.access_keys.get(id)?.rights)));
             // An import's key can backdate versions, so its secret is only for the import.
             let keys = keys.filter(|(id, rights)| {
-                !rights.imports() && !state.has_access_key_expired(id, Timestamp::now())
+                !rights.imports()
+                    && !state.clock.has_access_key_expired(&state.view, id, Timestamp::now())
             });
             let is_ending = |id: &str| state.view.succession_of(id).is_some();
             let best = keys.min_by_key(|(id, rights)| (rights.is_limited(), is_ending(id)));
@@ -334,7 +336,8 @@ impl Service {
         let mut ids = (0..).map(|skip| access_key_id(tenant, order.id.wrapping_add(skip)));
         let id = ids
             .find(|id| {
-                !state.has_ended_access_key(tenant, id) || state.obeyed_in_format_4(&add(id))
+                !state.access.has_ended_access_key(&state.view, tenant, id)
+                    || state.orders.obeyed_in_format_4(&state.view, &add(id))
             })
             .expect("few have ended");
         if state.view.access_keys.contains_key(&id) {
@@ -369,23 +372,28 @@ impl Service {
         for (part, ids) in (0..).zip(parts).filter(|(_, ids)| !ids.is_empty()) {
             let _turn = self.making_keys.lock().await;
             let (state, order) = (self.replica.state(), &Order { part, ..order.clone() });
-            if state.is_done(order) {
+            if state.orders.is_done(order) {
                 continue;
             }
             // No key is made for an order that is sure to be refused.
-            state.check_earlier_outcome(order)?;
+            state.orders.check_earlier_outcome(&state.view, order)?;
             let skips_open_jobs = *change == KeyOrder::Reprotect { again: false };
             let ids = ids.iter().filter(|id| {
-                !(state.tenants[*id].lately_made_by(order).is_some()
+                !(state.keys.tenants()[*id].lately_made_by(order).is_some()
                     || is_for_all && state.view.tenants[*id].is_emptied()
                     || skips_open_jobs
                         && (state.jobs.contains_key(*id)
-                            || state.tenants[*id].has_version_from(order)))
+                            || state.keys.tenants()[*id].has_version_from(order)))
             });
             // A job that opens before the commit takes the prepared version, and all starts again.
             let change =
                 &if skips_open_jobs { KeyOrder::Reprotect { again: true } } else { change.clone() };
-            let needed = ids.map(|id| Ok((*id, state.version_to_prepare(order, change, *id)?)));
+            let needed = ids.map(|id| {
+                Ok((
+                    *id,
+                    state.keys.version_to_prepare(&state.view, &state.clock, order, change, *id)?,
+                ))
+            });
             let needed = needed.collect::<ControlResult<Vec<_>>>()?;
             let versions =
                 needed.iter().filter_map(|(id, version)| Some((*id, (*version)?))).collect();
@@ -409,10 +417,11 @@ impl Service {
         let is_incident =
             *tenants == Tenants::All && !matches!(change, KeyOrder::Rotate | KeyOrder::Rekey(()));
         let (state, is_all) = (self.read().await?, *tenants == Tenants::All);
-        let order = if is_incident { state.suspecting_key_node(order) } else { order };
+        let order =
+            if is_incident { state.access.suspecting_key_node(&state.view, order) } else { order };
         let tenants = tenant_ids(&state, Some(&order), tenants)?;
         let parts = if is_all {
-            state.parts_of(&tenants, MAX_TENANTS_PER_CALL)
+            state.keys.parts_of(&tenants, MAX_TENANTS_PER_CALL)
         } else {
             vec![tenants.clone()]
         };
@@ -421,11 +430,16 @@ impl Service {
         // What an earlier copy revoked needs the steps below, even if the rest is refused.
         let refusal = match outcome {
             Ok(()) => None,
-            Err(error) => Some(state.refusal_of_the_rest(&order, &tenants).ok_or(error)?),
+            Err(error) => Some(
+                state
+                    .orders
+                    .refusal_of_the_rest(&state.view, &state.keys, &order, &tenants)
+                    .ok_or(error)?,
+            ),
         };
         let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
         if refusal.is_none() && change == (KeyOrder::Reprotect { again: false }) {
-            let refused = state.left_out_by(&order, &tenants);
+            let refused = state.keys.left_out_by(&order, &tenants);
             // Such a token names one tenant, so this refuses no order that has revoked anything.
             if !refused.is_empty() && order.grant().tenant.is_some() {
                 self.admit_entry(Author::Token(order.actor.clone())).await?;
@@ -513,7 +527,7 @@ impl Service {
             return Some(blocker);
         }
         let (question, asked) = reporter.eviction_check(node)?;
-        let ask = |id| self.net.call(id, question.clone(), reporter.state.longest_silence());
+        let ask = |id| self.net.call(id, question.clone(), reporter.state.view.longest_silence());
         let answers = join_all(asked.into_iter().map(ask)).await.into_iter().flatten();
         let earlier = answers.flatten().filter(|id| question.denied.contains(id)).collect();
         reporter.ranges_need(node, &earlier)
@@ -522,9 +536,9 @@ impl Service {
     pub(super) async fn change_node(&self, request: ChangeNode) -> ControlResult<NodeInfo> {
         let ChangeNode { order, node, change } = request;
         let before = self.read().await?;
-        let addressee = before.addressee(&node)?;
-        let (node, leaves) = (before.node_named(&node)?, change != NodeChange::Resume);
-        if leaves && !before.awaits_confirmation() {
+        let addressee = before.view.addressee(&node)?;
+        let (node, leaves) = (before.view.node_named(&node)?, change != NodeChange::Resume);
+        if leaves && !before.recovery.awaits_confirmation() {
             before.check_current()?;
         }
         let mut blockers = if leaves { self.audit_blockers(node).await? } else { Vec::new() };
@@ -578,11 +592,11 @@ impl Service {
     ) -> ControlResult<u32> {
         let OverrideRecovery { order, node: name } = request;
         let state = self.read().await?;
-        let node = state.node_named(&name)?;
+        let node = state.view.node_named(&name)?;
         let record = crate::overrides::skip_record(&state, order.clone(), name.clone());
         let record = Command::Administer(record);
         // The node may have crashed again since, with a disk that has gone back.
-        let is_repeat = state.has_obeyed(&record);
+        let is_repeat = state.orders.has_obeyed(&state.view, &record);
         self.commit(record).await?;
         if is_repeat {
             return Ok(0);

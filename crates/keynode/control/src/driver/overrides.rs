@@ -301,7 +301,7 @@ impl Service {
                 continue;
             }
             let Ok(logged) = self.logged_state().await else { continue };
-            let nodes: Vec<_> = logged.abandoned_voters().collect();
+            let nodes: Vec<_> = logged.view.abandoned_voters().collect();
             if waits_since.is_none() && !nodes.is_empty() {
                 // The entry may never have been committed, and must be once this voter has acted on it.
                 let change = Administration::Abandon(AbandonedNodes { nodes, is_in_effect: true });

@@ -25,7 +25,7 @@ struct Placement {
 pub(super) struct Placements(BTreeMap<RangeId, Placement>);
 
 fn listed_voters<'a>(state: &'a State, start: &Position) -> &'a [NodeId] {
-    state.directory.onward_from(start).next().map_or(&[], |range| &range.voters)
+    state.placement.directory().onward_from(start).next().map_or(&[], |range| &range.voters)
 }
 
 fn same_nodes(a: &[NodeId], b: &[NodeId]) -> bool {
@@ -58,7 +58,8 @@ impl Placements {
         }
         let load = |node| {
             state
-                .directory
+                .placement
+                .directory()
                 .ranges_on(node)
                 .saturating_add_signed(pending.get(&node).copied().unwrap_or(0))
         };

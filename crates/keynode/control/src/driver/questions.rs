@@ -51,7 +51,7 @@ impl Service {
         });
         self.handle(|service, _, ListCertificates { tenants }| async move {
             let state = service.read().await?;
-            let with_deleted = state.tenants.keys().copied().collect();
+            let with_deleted = state.keys.tenants().keys().copied().collect();
             let ids = if tenants == Tenants::All {
                 with_deleted
             } else {
@@ -64,10 +64,13 @@ impl Service {
         });
         self.handle(|service, _, FindExposureList { tenant, serial }| async move {
             let state = service.read().await?;
-            Ok((state.exposure_list(tenant, serial)?, state.range_starts(tenant)))
+            Ok((
+                state.evidence.exposure_list(&state.view, &state.keys, tenant, serial)?,
+                state.placement.range_starts(tenant),
+            ))
         });
         self.handle(|service, _, CertifiedHeads| async move {
-            Ok(service.read().await?.certified_heads.values().cloned().collect())
+            Ok(service.read().await?.evidence.certified_heads().values().cloned().collect())
         });
         self.handle(|service, _, GetTenantStatus { tenant }| async move {
             let reporter = service.fresh_reporter().await?;
@@ -90,18 +93,18 @@ impl Service {
         self.handle(|service, _, GetClusterStatus| async move {
             let mut status = service.fresh_reporter().await?.cluster_status();
             // A restored control waits for the storage nodes anyway, and says so.
-            if !service.replica.with(|state| state.awaits_disks()) {
+            if !service.replica.with(|state| state.view.awaits_disks()) {
                 let latest = service.replica.fence_of(None);
                 _ = timeout(STORE_WAIT, service.await_store(latest)).await;
                 status.warnings.extend(service.unless_stored(latest));
             }
-            status.warnings.extend(service.replica.with(|state| state.failing_webhook()));
+            status.warnings.extend(service.replica.with(|state| state.webhook.failing_webhook()));
             Ok(status)
         });
         self.handle(|service, _, FindUnstoredOrders { up_to }| async move {
             let (state, revision) = (service.read().await?, service.replica.fence_of(up_to));
             // A restored control takes orders just before its storage nodes have registered.
-            if state.was_restored() && state.may_forget(revision) {
+            if state.recovery.was_restored() && state.may_forget(revision) {
                 let mut stored = service.view_stored.subscribe();
                 let is_stored = stored.wait_for(|stored| *stored >= revision);
                 _ = timeout(REGISTRATION_WAIT, is_stored).await.map(drop);
@@ -117,9 +120,12 @@ impl Service {
         AwaitRecorded { tenant }: AwaitRecorded,
     ) -> ControlResult<()> {
         let state = self.read().await?;
-        let last = state.unrecorded.iter().rposition(|it| tenant.is_none() || it.tenant == tenant);
-        let Some(last) = last.map(|place| state.recorded + place as u64) else { return Ok(()) };
-        let recorded = self.replica.wait_until(|state| state.recorded > last);
+        let last =
+            state.audit.unrecorded().iter().rposition(|it| tenant.is_none() || it.tenant == tenant);
+        let Some(last) = last.map(|place| state.audit.recorded() + place as u64) else {
+            return Ok(());
+        };
+        let recorded = self.replica.wait_until(|state| state.audit.recorded() > last);
         tokio::time::timeout(RECORD_WAIT, recorded).await.map(drop).map_err(|_| {
             let advice = "The audit lacks the latest orders, which control keeps until most key \
                           voters can write them. See `keyfall status`. If their disks are full, \
@@ -154,7 +160,8 @@ impl Service {
         let (began, state) = (Instant::now(), self.read().await?);
         let ping =
             async |id: NodeId| (!self.net.is_running(id, SIGN_OF_LIFE_WAIT).await).then_some(id);
-        let up = Vec::from_iter(state.view.nodes.keys().copied().filter(|id| state.is_up(*id)));
+        let up =
+            Vec::from_iter(state.view.nodes.keys().copied().filter(|id| state.view.is_up(*id)));
         let silent = join_all(up.into_iter().map(ping)).await;
         let reporter = self.reporter();
         let has_not_renewed = |id: &NodeId| reporter.silences.get(id) > Some(&began.elapsed());
@@ -203,7 +210,7 @@ impl Service {
     async fn dry_run(self: Arc<Self>, _: Peer, request: DryRun) -> ControlResult<DryRunReport> {
         let state = self.read().await?;
         let (tenant, net) = (state.tenant_named(&request.tenant)?, &self.net);
-        let asked = state.storage_members().filter(|(_, node)| node.up);
+        let asked = state.view.storage_members().filter(|(_, node)| node.up);
         let ask = |node| async move {
             Some((node, net.call(node, GetHoldings(tenant), HOLDINGS_WAIT).await.ok()?))
         };
@@ -219,10 +226,11 @@ impl Service {
     pub async fn await_certificate(&self, tenant: TenantId) {
         let patience = self.replica.with(|state| state.view.settings.lease * 2);
         let issued = self.replica.wait_until(|state| {
-            state.tenants[&tenant]
-                .destructions
+            state
+                .evidence
+                .serials_of(tenant)
                 .last()
-                .is_none_or(|last| !state.uncertified.contains(last))
+                .is_none_or(|last| !state.evidence.uncertified().contains(last))
         });
         _ = timeout(patience, issued).await;
     }
@@ -235,7 +243,7 @@ impl Service {
         let tenant = self.read().await?.tenant_named(&request.tenant)?;
         self.await_certificate(tenant).await;
         let state = self.replica.state();
-        let mut serials = state.tenants[&tenant].destructions.iter();
+        let mut serials = state.evidence.serials_of(tenant).iter();
         let serial = serials.rfind(|serial| request.serial.is_none_or(|wanted| wanted == **serial));
         serial.and_then(|serial| report::certificate(&state, *serial)).ok_or_else(|| {
             let which =

@@ -172,7 +172,7 @@ impl Service {
         loop {
             sleep(SLOW_COUNT).await;
             let (tenant, are_all_fit) = self.replica.with(|state| {
-                let are_all_fit = state.storage_members().all(|(id, _)| state.view.is_fit(id));
+                let are_all_fit = state.view.storage_members().all(|(id, _)| state.view.is_fit(id));
                 (state.view.tenants[&id].clone(), are_all_fit)
             });
             let facts = (self.activity_of(id), tenant.quota);
@@ -249,7 +249,7 @@ impl Service {
         let of_node =
             |(node, load): (&NodeId, &Arc<NodeLoad>)| Some((*node, *load.uploading.get(&id)?));
         let reported: Vec<_> = self.loads.lock().iter().filter_map(of_node).collect();
-        let is_up = |node| self.replica.with(|state| state.is_up(node));
+        let is_up = |node| self.replica.with(|state| state.view.is_up(node));
         reported.into_iter().filter(|(node, _)| is_up(*node)).collect()
     }
 
@@ -319,7 +319,7 @@ impl Service {
         let is_news = |state: &State| {
             // The command has only its name, which a deleted tenant may have left to another.
             !state.view.tenants[&id].is_emptied()
-                && (quota.is_reached_by(all), state.reaches_object_quota(id, all))
+                && (quota.is_reached_by(all), state.keys.reaches_object_quota(&state.view, id, all))
                     != (tenant.is_at_quota, tenant.is_at_object_quota)
         };
         if self.replica.with(is_news) {

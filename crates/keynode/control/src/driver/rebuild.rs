@@ -51,8 +51,8 @@ impl Service {
             let change = Administration::GiveUpDisks { nodes, detail };
             Command::Administer(Administer { order, change })
         };
-        if state.has_obeyed(&give_up(order.clone())) {
-            if nodes.iter().any(|id| state.nodes[id].former_disks.may_any_resume()) {
+        if state.orders.has_obeyed(&state.view, &give_up(order.clone())) {
+            if nodes.iter().any(|id| state.members[id].former_disks.may_any_resume()) {
                 return Err(ControlError::Invalid(
                     "that order was carried out before; look at the dry run, and give a new one"
                         .into(),
@@ -101,7 +101,8 @@ impl Service {
             Some((node, self.net.call(node, ListReplicas, CALL_TIMEOUT).await.ok()??))
         };
         let nodes = state.view.gateways().map(|(id, _)| *id);
-        let up = Vec::from_iter(nodes.filter(|id| state.is_up(*id) && !state.view.is_evicted(*id)));
+        let up =
+            Vec::from_iter(nodes.filter(|id| state.view.is_up(*id) && !state.view.is_evicted(*id)));
         let replicas = join_all(up.into_iter().map(ask)).await.into_iter().flatten().collect();
         rebuilds::plan(state, &replicas)
     }

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::restore::pieces_of;
 use super::service::Service;
 use crate::planner;
-use crate::state::{Command, MemoryPiece, State};
+use crate::state::{Command, MemoryPiece};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The node asks again at once, so its call is held for a while.
@@ -33,10 +33,10 @@ impl Service {
         }
         self.look_for_forgotten_view(node, request).await?;
         let may_go_on = self.replica.wait_until(|state| {
-            !state.is_gathering() || state.wants_memory(node, request).is_some()
+            !state.recovery.is_gathering() || state.wants_memory(node, request).is_some()
         });
         if timeout(HOLD_FOR, may_go_on).await.is_err() {
-            return self.replica.with(|state| state.check_era(request));
+            return self.replica.with(|state| state.recovery.check_era(&state.clock, request));
         }
         if wanted().is_none() {
             return Ok(());
@@ -58,7 +58,9 @@ impl Service {
         if self.replica.with(|state| state.may_lose_end_before(term)) {
             self.commit(Command::Nothing).await?;
         }
-        let known = self.replica.with(|state| state.may_have_forgotten_view_of(node));
+        let known = self.replica.with(|state| {
+            state.recovery.may_have_forgotten_view_of(&state.view, &state.members, node)
+        });
         let has_disk = request.kind == NodeKind::Storage && request.disk.is_some();
         let Some(known) = known.filter(|_| has_disk) else { return Ok(()) };
         self.check_leader().await?;
@@ -72,7 +74,7 @@ impl Service {
 
     /// A chore.
     pub async fn remake_groups(&self) -> ControlResult<()> {
-        self.replica.wait_until(State::was_restored).await;
+        self.replica.wait_until(|state| state.recovery.was_restored()).await;
         tokio::time::sleep(LOOK_EVERY).await;
         let stored =
             BTreeSet::from_iter(self.loads.lock().values().filter_map(|load| load.stray_group));

@@ -46,7 +46,9 @@ impl Service {
             async move {
                 let answer = answer.await;
                 if let Err(ControlError::NotFound(why)) = &answer
-                    && service.replica.with(|state| state.would_log_refusal_of(&order))
+                    && service
+                        .replica
+                        .with(|state| state.orders.would_log_refusal_of(&state.view, &order))
                 {
                     service.commit(Command::refusal(&order, why)).await?;
                 }

@@ -150,11 +150,11 @@ impl Inner {
         if format >= FormatVersion::V2 {
             // The wall clock is read once in the cluster's life.
             let state = &mut self.checkpoint.state;
-            state.run_until(steady.max(self.checkpoint.steady).unwrap_or(time));
+            state.clock.run_until(steady.max(self.checkpoint.steady).unwrap_or(time));
             if let Command::Register(_, request) = &command {
-                request.steady.into_iter().for_each(|reading| state.note_least_time(reading));
+                request.steady.into_iter().for_each(|reading| state.clock.note_least_time(reading));
             }
-            let reading = state.logged_clock();
+            let reading = state.clock.logged_clock();
             self.checkpoint.steady = Some(reading);
             if self.term.replace(term) == Some(term) {
                 self.steady.raise_to(reading);
@@ -173,13 +173,11 @@ impl Inner {
         let order = command.order_id();
         // A control that has gone back does not know what the setting was meanwhile.
         let may_have_trusted = state.view.settings.trust_syncs
-            || state.awaits_disks()
+            || state.view.awaits_disks()
             || matches!(command, Command::Restore(_));
         state.enter_term(term, time);
         let outcome = state.apply(time, command);
-        if state.format() >= FormatVersion::V4 {
-            state.term = term;
-        }
+        state.recovery.note_term(&state.view, term);
         if state.fence_revision != fence {
             self.renewals.note_fence(state.fence_revision);
         }
@@ -215,7 +213,8 @@ impl Inner {
     /// When the start that this command may replace last asked for a lease that it may still have.
     fn replaced_by(&self, command: &Command) -> Option<Instant> {
         let Command::Register(node, _) = command else { return None };
-        let may_have_lease = self.checkpoint.state.is_up(*node) && !self.starting.contains(node);
+        let may_have_lease =
+            self.checkpoint.state.view.is_up(*node) && !self.starting.contains(node);
         may_have_lease.then(|| self.renewals.last(*node))
     }
 
@@ -288,7 +287,7 @@ impl Replica {
     /// Counts the time for which control has run, on no wall clock. `None` until it is founded.
     pub fn steady_clock(&self) -> Option<Timestamp> {
         let inner = self.inner.lock();
-        inner.steady.now().map(|logged| inner.checkpoint.state.steady_at(logged))
+        inner.steady.now().map(|logged| inner.checkpoint.state.clock.steady_at(logged))
     }
 
     /// The reading for a command of `term`. A leader starts from the last that was committed, or
@@ -298,7 +297,7 @@ impl Replica {
         if inner.term == Some(term) {
             return inner.steady.now();
         }
-        Some(inner.checkpoint.state.logged_clock()).filter(|reading| *reading > Timestamp(0))
+        Some(inner.checkpoint.state.clock.logged_clock()).filter(|reading| *reading > Timestamp(0))
     }
 
     pub fn state(&self) -> State {
@@ -336,7 +335,7 @@ impl Replica {
     /// until control has noticed that.
     pub async fn update_from(&self, have: Revision) -> Arc<ViewUpdate> {
         let mut views = self.views.subscribe();
-        while self.with(|state| state.view.revision <= have || state.has_forgotten(have)) {
+        while self.with(|state| state.view.revision <= have || state.recovery.has_forgotten(have)) {
             _ = views.changed().await;
         }
         let mut inner = self.inner.lock();

@@ -67,8 +67,8 @@ pub async fn salvage(disk: Arc<dyn Disk>) -> io::Result<Backup> {
     let committed = replica.state().view;
     replica.apply(uncertain, applied).await?;
     let mut state = Some(replica.state()).filter(|it| it.cluster.is_some()).ok_or_else(nothing)?;
-    state.distrust_changes_since(&committed);
-    state.distrust_credential_key_since(&committed);
+    state.recovery.distrust_changes_since(&state.view, &committed);
+    state.recovery.distrust_credential_key_since(&state.view, &committed);
     Ok(Backup(state))
 }
 

@@ -80,7 +80,7 @@ impl Service {
 
     async fn ask_members(&self, state: &State, chunks: &[ChunkId]) -> Search {
         let request = SearchForCopies(chunks.to_vec());
-        let nodes = Vec::from_iter(state.nodes_to_search().map(|(id, _)| id));
+        let nodes = Vec::from_iter(state.members.nodes_to_search(&state.view).map(|(id, _)| id));
         let calls = nodes.iter().map(|id| self.net.call(*id, request.clone(), SEARCH_TIMEOUT));
         let answers = join_all(Vec::from_iter(calls)).await;
         let answers = answers.into_iter().map(|it| it.ok().filter(|it| it.1.len() == chunks.len()));

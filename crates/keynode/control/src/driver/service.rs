@@ -103,7 +103,7 @@ pub(super) fn redirect(error: RaftError) -> ControlError {
 
 fn unstarted_since_restore(state: &State) -> Vec<NodeId> {
     let unstarted = state.view.key_voters().filter(|id| state.view.nodes[id].start == Start(0));
-    if state.was_restored() { unstarted.collect() } else { Vec::new() }
+    if state.recovery.was_restored() { unstarted.collect() } else { Vec::new() }
 }
 
 /// What a checkpoint must have without delay.
@@ -320,7 +320,7 @@ impl Service {
             reader: None,
             loads: self.loads.lock().clone(),
             searches: self.searches.lock().clone(),
-            silences: state.nodes.keys().map(|id| (*id, renewals.last(*id).elapsed())).collect(),
+            silences: state.members.keys().map(|id| (*id, renewals.last(*id).elapsed())).collect(),
             voters: voters.iter().map(|voter| (voter.node, voter.incarnation)).collect(),
             state,
         }

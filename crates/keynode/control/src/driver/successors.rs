@@ -26,7 +26,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 fn draw_successors(state: &State, tenants: &[TenantId]) -> BTreeMap<String, NewSuccessor> {
     let of_tenant = |&tenant: &TenantId| {
-        state.access_keys_to_replace(tenant).map(move |old| {
+        state.access.access_keys_to_replace(&state.view, &state.clock, tenant).map(move |old| {
             let access_key = access_key_id(tenant, rand::random());
             (old.clone(), NewSuccessor { access_key, salt: rand::random() })
         })
@@ -56,14 +56,14 @@ impl Service {
         let RotateAccessKeys { order, tenants, overlap, is_for_tenant } = request;
         let (state, is_all) = (self.read().await?, tenants == Tenants::All);
         let ids = tenant_ids(&state, Some(&order), &tenants)?;
-        let is_replaced = self.replica.wait_until(|state| !state.is_credential_key_leaked());
+        let is_replaced = self.replica.wait_until(|state| !state.view.is_credential_key_leaked());
         _ = timeout(CREDENTIAL_KEY_WAIT, is_replaced).await;
-        let parts = (0..).zip(state.parts_of(&ids, TENANTS_PER_PART));
+        let parts = (0..).zip(state.keys.parts_of(&ids, TENANTS_PER_PART));
         let mut is_repeat = false;
         for (part, mut tenants) in parts.filter(|(_, tenants)| !tenants.is_empty()) {
             let (state, order) = (self.replica.state(), Order { part, ..order.clone() });
             tenants.retain(|id| !(is_all && state.view.tenants[id].is_emptied()));
-            if state.is_done(&order) {
+            if state.orders.is_done(&order) {
                 is_repeat = true;
                 continue;
             }
@@ -115,7 +115,8 @@ impl Service {
     /// A chore.
     pub async fn end_overlaps(&self) -> ControlResult<()> {
         sleep(CHECK_EVERY).await;
-        let mut ended = self.replica.state().ended_overlaps(Timestamp::now());
+        let state = self.replica.state();
+        let mut ended = state.access.ended_overlaps(&state.view, &state.clock, Timestamp::now());
         ended.truncate(MAX_TENANTS_PER_CALL);
         if ended.is_empty() { Ok(()) } else { self.commit(Command::EndOverlaps(ended)).await }
     }

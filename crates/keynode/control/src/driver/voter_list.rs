@@ -20,12 +20,12 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 impl Service {
     pub fn serve_voter_list(self: &Arc<Self>) {
         self.handle(|service, _, SignVoters(voters)| async move {
-            let agreed = service.replica.wait_until(|state| state.has_voters(&voters));
+            let agreed = service.replica.wait_until(|state| state.view.has_voters(&voters));
             timeout(SIGN_TIMEOUT, agreed).await.ok()?;
             Some(sign_voters(&voters, &service.net.identity()?))
         });
         self.handle(|service, _, GetVoterList| async move {
-            Ok(service.read().await?.voter_list().cloned())
+            Ok(service.read().await?.keys.voter_list().cloned())
         });
     }
 
@@ -43,7 +43,7 @@ impl Service {
         let is_current = |list: &VoterList| {
             list.voters == voters && verify_voters(list, identity.trust()).is_ok()
         };
-        if state.voter_list().is_some_and(is_current) {
+        if state.keys.voter_list().is_some_and(is_current) {
             return Ok(());
         }
         let ask = |voter| self.net.call(voter, SignVoters(voters.clone()), SIGN_TIMEOUT);

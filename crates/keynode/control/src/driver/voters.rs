@@ -201,7 +201,10 @@ impl Service {
         sleep(CHECK_EVERY).await;
         let _turn = self.changing_voters.lock().await;
         let state = self.replica.state();
-        let mut sent_away = state.returned_voters().chain(state.abandoned_voters());
+        let mut sent_away = state
+            .recovery
+            .returned_voters(&state.view, &state.members)
+            .chain(state.view.abandoned_voters());
         if let Some(node) = sent_away.find(|id| state.is_safe(Without::Member(*id)))
             && self.take_vote(node).await.is_ok_and(|is_taken| is_taken)
         {
@@ -216,7 +219,7 @@ impl Service {
         let replicas: BTreeSet<_> =
             status.voters.iter().chain(&status.learners).map(|r| r.node).collect();
         let is_new = |id: &NodeId| !replicas.contains(id) && !view.is_abandoned(*id);
-        let newcomer = view.key_voters().find(|id| state.is_up(*id) && is_new(id));
+        let newcomer = view.key_voters().find(|id| state.view.is_up(*id) && is_new(id));
         if let Some(id) = newcomer {
             return group
                 .add_learner(id, view.nodes[&id].incarnation)
@@ -226,11 +229,11 @@ impl Service {
         }
         for learner in &status.learners {
             // Rule 5.
-            if state.is_up(learner.node)
-                && state.holds_all_but_lost_keys(learner.node, state.newest_key_revision())
+            if state.view.is_up(learner.node)
+                && state.holds_all_but_lost_keys(learner.node, state.keys.newest_key_revision())
                 && group.wait_caught_up(*learner, CATCH_UP_WAIT).await.is_ok()
                 // A roll call must not miss a new voter. One from a backup cannot wait for storage nodes.
-                && (state.awaits_disks() || state.has_witness(learner.node))
+                && (state.view.awaits_disks() || state.members.has_witness(&state.view, learner.node))
             {
                 tracing::info!(node = %learner.node, "a key node becomes a voter");
                 let voters = status.voters.iter().chain([learner]).copied().collect();

@@ -54,7 +54,9 @@ impl Service {
             |(chunk, object): (ChunkId, _)| LostChunk { chunk: chunk.to_string(), object };
         Ok(WriteOffReport {
             chunks: lost.into_iter().map(describe).collect(),
-            disks_outstanding: state.describe_unsearched(&state.unsearched_disks()),
+            disks_outstanding: state
+                .members
+                .describe_unsearched(&state.view, &state.members.unsearched_disks(&state.view)),
         })
     }
 

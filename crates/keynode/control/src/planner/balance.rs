@@ -29,7 +29,7 @@ pub(super) struct Balance {
 
 /// Follows the disk's capacity.
 pub fn shares(state: &State) -> BTreeMap<NodeId, u64> {
-    let records = || state.staying_disks().map(|(id, _)| (id, &state.nodes[&id]));
+    let records = || state.view.staying_disks().map(|(id, _)| (id, &state.members[&id]));
     let known = records().map(|(_, record)| record.capacity_bytes).filter(|bytes| *bytes > 0);
     let mut capacities: Vec<_> = known.collect();
     capacities.sort_unstable();
@@ -50,15 +50,16 @@ pub(super) fn cost(count: u32, share: u64) -> u64 {
 }
 
 pub(super) fn cohort_of(state: &State, group: GroupId) -> usize {
-    state.cohorts.partition_point(|first| *first <= group)
+    state.placement.cohorts().partition_point(|first| *first <= group)
 }
 
 pub(super) fn code_of(state: &State, cohort: usize) -> Code {
-    Code::of_group(state.cohorts[cohort - 1])
+    Code::of_group(state.placement.cohorts()[cohort - 1])
 }
 
 pub(super) fn groups_of(state: &State, cohort: usize) -> impl Iterator<Item = (GroupId, &Group)> {
-    let onward = state.view.groups.range(state.cohorts[cohort - 1]..).map(|(id, it)| (*id, it));
+    let onward =
+        state.view.groups.range(state.placement.cohorts()[cohort - 1]..).map(|(id, it)| (*id, it));
     onward.take_while(move |(id, _)| cohort_of(state, *id) == cohort)
 }
 

@@ -21,8 +21,8 @@ pub enum Share {
 }
 
 pub fn may_await_deputies(state: &State) -> bool {
-    let is_leaving = |(id, _)| state.nodes[&id].departure.is_some();
-    !state.jobs.is_empty() && state.storage_members().any(is_leaving)
+    let is_leaving = |(id, _)| state.members[&id].departure.is_some();
+    !state.jobs.is_empty() && state.view.storage_members().any(is_leaving)
 }
 
 pub fn has_work_for_deputies(state: &State) -> bool {
@@ -38,8 +38,8 @@ fn jobs_without_report(state: &State, id: NodeId) -> impl Iterator<Item = &JobRe
 /// Whether one of the dead disk's groups has too few seats left for any survey, and enough for one
 /// with deputies. Only a coded group can. A job then needs them even if it has the disk's walk.
 fn lacks_seats_without(state: &State, id: NodeId) -> bool {
-    state.may_be_excused(id)
-        && state.groups_kept_on(id).any(|(_, group)| {
+    state.jobs.may_be_excused(&state.view, &state.recovery, &state.members, id)
+        && state.view.groups_kept_on(id).any(|(_, group)| {
             let (code, up) = (group.code(), state.view.witnesses_up(group).count());
             (code.majority()..code.safe()).contains(&up)
         })
@@ -49,14 +49,16 @@ fn lacks_seats_without(state: &State, id: NodeId) -> bool {
 pub(super) fn needing_deputies(state: &State, outages: &Outages) -> Vec<NodeId> {
     let cannot_sweep = |id: &NodeId| match state.view.condition(*id).draining {
         true => outages.outlasts_a_restart(*id),
-        false => state.nodes[id].departure.is_some(),
+        false => state.members[id].departure.is_some(),
     };
-    let members = state.storage_members().map(|(id, _)| id).filter(cannot_sweep);
+    let members = state.view.storage_members().map(|(id, _)| id).filter(cannot_sweep);
     let is_awaited = |id: &NodeId| {
         jobs_without_report(state, *id).next().is_some()
             || !state.jobs.is_empty() && lacks_seats_without(state, *id)
     };
-    members.filter(|id| state.may_appoint_deputies() && is_awaited(id)).collect()
+    members
+        .filter(|id| state.recovery.may_appoint_deputies(&state.view) && is_awaited(id))
+        .collect()
 }
 
 pub(super) fn may_deputize(state: &State, id: NodeId) -> bool {
@@ -67,7 +69,7 @@ pub fn share_of(state: &State, loads: &Loads, tenant: TenantId, member: NodeId) 
     let revoked_at = state.jobs[&tenant].revoked_revision;
     let in_group = |group: &Group| {
         // A node that is down or sick may have space, so the share waits until it is fit or leaving.
-        let mut takers = state.staying_disks().map(|(id, _)| id).filter(|&to| {
+        let mut takers = state.view.staying_disks().map(|(id, _)| id).filter(|&to| {
             !state.view.condition(to).full && group.has_place_for(Move { from: member, to })
         });
         let Some(deputy) = group.deputy_for(member) else {
@@ -92,12 +94,12 @@ pub fn share_of(state: &State, loads: &Loads, tenant: TenantId, member: NodeId) 
 /// For the jobs that wait only for dead disks, and need them no more.
 pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<Step> {
     let mut dead = needing_deputies(state, outages);
-    dead.retain(|id| state.may_be_excused(*id));
+    dead.retain(|id| state.jobs.may_be_excused(&state.view, &state.recovery, &state.members, *id));
     let needed = Vec::from_iter(dead.iter().copied().filter(|id| lacks_seats_without(state, *id)));
     let jobs = state.jobs.iter().filter(|(_, job)| {
         !dead.is_empty()
-            && !state.awaits_fence(job)
-            && state.unreported(job).all(|id| dead.contains(&id))
+            && !state.jobs.awaits_fence(&state.view, job)
+            && state.jobs.unreported(&state.view, job).all(|id| dead.contains(&id))
     });
     let steps = jobs.filter_map(|(&tenant, job)| {
         let excuse = |id| match share_of(state, loads, tenant, id) {
@@ -106,7 +108,7 @@ pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<St
             Share::Fetching => None,
         };
         let further = match job.stage {
-            Stage::Sweeping => Vec::from_iter(state.unreported(job)),
+            Stage::Sweeping => Vec::from_iter(state.jobs.unreported(&state.view, job)),
             // Until it finds a chunk lacking, the survey may pass as it is.
             Stage::Verifying(survey) if state.surveys[&survey].lacking().next().is_some() => {
                 Vec::from_iter(needed.iter().copied().filter(|id| !job.excused.contains_key(id)))
@@ -115,8 +117,9 @@ pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<St
         };
         let mut excuses: Excuses = further.iter().copied().map(excuse).collect::<Option<_>>()?;
         excuses.extend(&job.excused);
-        (!further.is_empty() && state.are_valid(&excuses))
-            .then_some(Step::SurveyWithout((tenant, excuses)))
+        (!further.is_empty()
+            && state.jobs.are_valid(&state.view, &state.recovery, &state.members, &excuses))
+        .then_some(Step::SurveyWithout((tenant, excuses)))
     });
     steps.take(SURVEYS_PER_PLAN).collect()
 }
@@ -125,14 +128,14 @@ pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<St
 pub(super) fn releases(state: &State, outages: &Outages) -> Vec<Step> {
     let view = &state.view;
     let is_lost = |deputy: &Deputy| {
-        state.nodes[&deputy.node].departure.is_some()
+        state.members[&deputy.node].departure.is_some()
             || view.is_evicted(deputy.node)
             || view.condition(deputy.node).catalog_only
             || outages.outlasts_a_restart(deputy.node)
     };
     let steps = view.groups.iter().flat_map(|(&id, group)| {
         let is_needless = move |&Deputy { member, since, .. }: &Deputy| {
-            let (record, condition) = (&state.nodes[&member], view.condition(member));
+            let (record, condition) = (&state.members[&member], view.condition(member));
             let has_compared = record.standing.as_ref().is_some_and(|it| it.groups_uncompared == 0);
             group.deputy_for(member).is_none()
                 || record.departure.is_none()

@@ -97,7 +97,7 @@ impl FinishLine {
 
     /// Call this each second.
     pub fn advance(&mut self, state: &State, loads: &Loads, now: Duration) -> Vec<Step> {
-        let members = state.storage_members().map(|(id, _)| id);
+        let members = state.view.storage_members().map(|(id, _)| id);
         let fit =
             members.filter(|id| state.view.is_fit(*id) && !state.view.condition(*id).catalog_only);
         let meters: BTreeMap<_, _> =

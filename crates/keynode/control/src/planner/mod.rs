@@ -81,12 +81,12 @@ pub fn can_wait(state: &State, node: NodeId) -> bool {
 /// A move seals copies of a revoked key under the new one, and drops those that a backup can open.
 /// So while a sweep waits for a backup, no group leaves a member that can wait.
 fn keeps_groups_for_backup(state: &State) -> bool {
-    state.held_for_backup().is_some()
+    state.jobs.held_for_backup(&state.view).is_some()
 }
 
 /// A node may be sound, and yet unable to reach one source. Another target may fare better.
 pub fn can_fill(state: &State, node: NodeId) -> bool {
-    let standing = state.nodes[&node].standing.as_ref();
+    let standing = state.members[&node].standing.as_ref();
     state.view.has_space(node)
         && !state.view.condition(node).catalog_only
         && standing.is_none_or(|standing| standing.fill_failure.is_none())

@@ -55,7 +55,7 @@ pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec
     }
     // Evening out would compete with the relief of a node that is behind.
     if !mover.keeps_groups && !state.view.conditions.values().any(|condition| condition.behind) {
-        (1..=state.cohorts.len()).for_each(|cohort| mover.even_out(cohort));
+        (1..=state.placement.cohorts().len()).for_each(|cohort| mover.even_out(cohort));
     }
     let planned = mover.planned.into_iter();
     planned.map(|(id, step)| Step::StartMove(id, state.view.groups[&id].epoch, step)).collect()
@@ -65,7 +65,7 @@ impl<'a> Mover<'a> {
     fn new(state: &'a State, loads: &'a Loads) -> Self {
         let members = state.view.groups.values().flat_map(|group| group.members);
         let refilling: BTreeSet<_> = members.filter(|m| !m.filled).map(|m| m.node).collect();
-        let staying = state.staying_disks().map(|(id, _)| id);
+        let staying = state.view.staying_disks().map(|(id, _)| id);
         let givers: Vec<_> =
             staying.filter(|id| state.view.is_fit(*id) && !refilling.contains(id)).collect();
         let mut mover = Self {
@@ -143,7 +143,7 @@ impl<'a> Mover<'a> {
             true => Default::default(),
             false => (outages.overdue(), self.rebuilt_early(outages, &fitting)),
         };
-        let nodes = count_nodes(state.staying_disks().map(|(id, _)| id));
+        let nodes = count_nodes(state.view.staying_disks().map(|(id, _)| id));
         let has_many_takers = |code: Code, from: NodeId| {
             let is_on_all_nodes = nodes <= code.seats();
             // A group that has a copy on every node can move only within one.
@@ -156,7 +156,7 @@ impl<'a> Mover<'a> {
             |code, node: NodeId| has_many_takers(code, node) || view.condition(node).full;
         let must_go = |code, GroupMember { node, filled }: &GroupMember| {
             let refills_slowly = || {
-                state.uptime - state.nodes[node].refilling_since >= REFILL_ALONE
+                state.clock.uptime() - state.members[node].refilling_since >= REFILL_ALONE
                     // Such a disk has all but the destroyed copies, so no other would end sooner.
                     && (!view.condition(*node).missed_destruction || view.condition(*node).full)
             };
@@ -211,7 +211,7 @@ impl<'a> Mover<'a> {
                 continue;
             }
             let can_keep_apart = match is_of_use || (stays && can_fill(state, from)) {
-                true => state.staying_disks().any(|(node, _)| fits(node)),
+                true => state.view.staying_disks().any(|(node, _)| fits(node)),
                 // What has arrived of a running move counts twice, so a busy node may have room yet.
                 false => self
                     .ready

@@ -20,7 +20,7 @@ const CANDIDATES: usize = 8;
 
 /// The groups of a new cluster.
 pub fn first_groups(state: &State) -> Option<Step> {
-    let nodes = Vec::from_iter(state.staying_disks().map(|(id, _)| id));
+    let nodes = Vec::from_iter(state.view.staying_disks().map(|(id, _)| id));
     if nodes.is_empty() {
         return None;
     }
@@ -35,10 +35,13 @@ pub fn awaits_coded_groups(state: &State) -> bool {
 
 /// The groups of a newly chosen code. A restored control first hears whether it has had some.
 pub fn coded_groups(state: &State) -> Option<Step> {
-    if !awaits_coded_groups(state) || state.awaits_disks() || state.awaits_confirmation() {
+    if !awaits_coded_groups(state)
+        || state.view.awaits_disks()
+        || state.recovery.awaits_confirmation()
+    {
         return None;
     }
-    let (code, nodes) = (state.view.settings.code, state.staying_disks().map(|(id, _)| id));
+    let (code, nodes) = (state.view.settings.code, state.view.staying_disks().map(|(id, _)| id));
     let nodes = Vec::from_iter(nodes);
     cohort(state, code, &nodes, GROUPS_PER_NODE * nodes.len() / code.seats())
 }
@@ -47,9 +50,12 @@ pub fn coded_groups(state: &State) -> Option<Step> {
 /// no disk had stored a view. Any members will do, since the holders hand their copies over.
 pub fn forgotten_groups(state: &State, stored: GroupId) -> Option<Step> {
     let code = Code::of_group(stored);
-    let count =
-        stored.0.checked_sub(state.next_group(code).0).filter(|_| state.was_restored())? + 1;
-    let nodes = state.staying_disks().map(|(id, _)| id).filter(|id| state.view.has_space(*id));
+    let count = stored
+        .0
+        .checked_sub(state.view.next_group(code).0)
+        .filter(|_| state.recovery.was_restored())?
+        + 1;
+    let nodes = state.view.staying_disks().map(|(id, _)| id).filter(|id| state.view.has_space(*id));
     cohort(state, code, &Vec::from_iter(nodes), count as usize)
 }
 
@@ -71,7 +77,7 @@ fn cohort(state: &State, code: Code, nodes: &[NodeId], count: usize) -> Option<S
             (0..step).flat_map(|nth| members.iter().skip(nth).step_by(step)).cloned().collect();
         while members.iter_mut().filter_map(|group| deal.even_out(group)).count() > 0 {}
     }
-    let first = state.next_group(code);
+    let first = state.view.next_group(code);
     Some(match code {
         Code::Copies => {
             let members = members.into_iter().map(|nodes| nodes.try_into().ok());

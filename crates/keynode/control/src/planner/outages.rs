@@ -20,10 +20,10 @@ pub struct Outages<'a> {
 
 impl<'a> Outages<'a> {
     pub fn of(state: &'a State, ages: &impl Ages) -> Self {
-        let unfit = state.storage_members().filter(|(id, _)| !state.view.is_fit(*id));
+        let unfit = state.view.storage_members().filter(|(id, _)| !state.view.is_fit(*id));
         let lasted = unfit.map(|(id, node)| match node.up {
-            true => (id, state.unfit_for(id)),
-            false => (id, state.unfit_for(id).max(ages.silence(id))),
+            true => (id, state.members.unfit_for(&state.clock, id)),
+            false => (id, state.members.unfit_for(&state.clock, id).max(ages.silence(id))),
         });
         Self { state, lasted: lasted.collect() }
     }
@@ -37,9 +37,9 @@ impl<'a> Outages<'a> {
             (*unfit, *all) = (*unfit + usize::from(is_unfit), *all + 1);
         };
         let (mut nodes, mut zones) = (BTreeMap::new(), BTreeMap::new());
-        for (id, disk) in self.state.storage_members() {
+        for (id, disk) in self.state.view.storage_members() {
             let is_unfit = self.lasted.contains_key(&id);
-            if !(is_unfit && self.state.nodes[&id].stays_out) {
+            if !(is_unfit && self.state.members[&id].stays_out) {
                 add(nodes.entry((&disk.zone, id.node())).or_default(), is_unfit);
             }
         }
@@ -96,7 +96,7 @@ impl<'a> Outages<'a> {
     }
 
     fn staying_after(&self, time: Duration) -> impl Iterator<Item = NodeId> {
-        let staying = self.state.staying_storage().map(|(id, _)| id);
+        let staying = self.state.view.staying_storage().map(|(id, _)| id);
         staying.filter(move |id| self.lasted.get(id) >= Some(&time))
     }
 }

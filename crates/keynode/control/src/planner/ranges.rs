@@ -31,7 +31,7 @@ fn place_voters(
     load: impl Fn(NodeId) -> u32,
     is_ready: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
-    let staying: Vec<_> = state.staying_nodes().map(|(id, _)| id).collect();
+    let staying: Vec<_> = state.view.staying_nodes().map(|(id, _)| id).collect();
     let zones = Zones::for_range(state, wanted);
     let lightest = |others: &[NodeId], keeps_apart: bool| {
         let free = staying.iter().copied().filter(|node| is_ready(*node) && !others.contains(node));

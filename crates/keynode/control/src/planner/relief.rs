@@ -44,7 +44,7 @@ pub(super) fn plan(
     line_s: f64,
     usual_rate: f64,
 ) -> Plan {
-    if !state.may_appoint_deputies() || keeps_groups_for_backup(state) {
+    if !state.recovery.may_appoint_deputies(&state.view) || keeps_groups_for_backup(state) {
         return Plan::default();
     }
     let copy_s = |id: &NodeId| seconds_to_copy(state, share_bytes(loads, *id), usual_rate);
@@ -76,7 +76,7 @@ fn share_bytes(loads: &Loads, id: NodeId) -> u64 {
 
 fn seconds_to_copy(state: &State, bytes: u64, usual_rate: f64) -> f64 {
     // Each stream has a source and a deputy.
-    let streams = (state.staying_disks().count() / 2).clamp(1, MOST_STREAMS);
+    let streams = (state.view.staying_disks().count() / 2).clamp(1, MOST_STREAMS);
     // A shard that is not taken from the straggler is decoded from several others.
     let needed = state.view.codes().map(|code| code.needed()).max().unwrap_or(1);
     bytes as f64 * needed as f64 / (usual_rate * RATE_OF_COPYING * streams as f64)

@@ -31,7 +31,7 @@ impl Room {
     /// On the staying nodes, until they call themselves nearly full, which ends every move to them.
     pub fn at_most(state: &State, loads: &Loads) -> Self {
         let has_told = |id: &NodeId| loads.get(id).is_some_and(|load| capacity(load) > 0);
-        let nodes = Vec::from_iter(state.staying_disks().map(|(id, _)| id).filter(has_told));
+        let nodes = Vec::from_iter(state.view.staying_disks().map(|(id, _)| id).filter(has_told));
         Self::new(state, loads, &nodes, STORED_PER_SPARE_BYTE + 1)
     }
 

@@ -15,12 +15,17 @@ pub(super) fn splits(state: &State) -> Option<Step> {
     if state.view.conditions.values().any(|condition| condition.behind) {
         return None;
     }
-    let disks = state.staying_disks().count();
+    let disks = state.view.staying_disks().count();
     let mut chosen = Vec::new();
-    for cohort in 1..=state.cohorts.len() {
+    for cohort in 1..=state.placement.cohorts().len() {
         // Any one code may have nearly all the data, so each needs enough groups by itself.
         let code = code_of(state, cohort);
-        let alike = state.cohorts.iter().filter(|first| Code::of_group(**first) == code).count();
+        let alike = state
+            .placement
+            .cohorts()
+            .iter()
+            .filter(|first| Code::of_group(**first) == code)
+            .count();
         let per_node = (FEWEST_GROUPS_PER_NODE / alike).max(FEWEST_OF_EACH_COHORT);
         let ids = || groups_of(state, cohort).map(|(id, _)| id);
         if ids().count() * code.seats() < per_node * disks {

@@ -36,10 +36,10 @@ pub fn shortage(state: &State, code: Code) -> Option<Shortage> {
     let needed = code.seats() + 1;
     if code == Code::Copies {
         None
-    } else if state.count_staying_nodes(&[]) < needed {
+    } else if state.view.count_staying_nodes(&[]) < needed {
         Some(Shortage::Nodes { needed })
     } else {
-        let most = most_in_one_zone(state.staying_disks(), code.seats(), &[]);
+        let most = most_in_one_zone(state.view.staying_disks(), code.seats(), &[]);
         (most > code.seats_per_zone()).then_some(Shortage::Zones)
     }
 }
@@ -68,12 +68,12 @@ fn most_in_one_zone<'a>(
 pub fn crowds_zones_without(state: &State, gone: &[NodeId], leaving: &[NodeId]) -> bool {
     let leaving = &[gone, leaving].concat()[..];
     let outlasts_a_zone = |leaving: &[NodeId]| {
-        let staying = state.staying_nodes().filter(|(id, _)| !leaving.contains(id));
+        let staying = state.view.staying_nodes().filter(|(id, _)| !leaving.contains(id));
         let voters = most_voters(staying.count());
-        most_in_one_zone(state.staying_nodes(), voters, leaving) * 2 < voters
+        most_in_one_zone(state.view.staying_nodes(), voters, leaving) * 2 < voters
     };
     let is_crowded = |code: Code| {
-        let most = |leaving| most_in_one_zone(state.staying_disks(), code.seats(), leaving);
+        let most = |leaving| most_in_one_zone(state.view.staying_disks(), code.seats(), leaving);
         most(leaving) > most(gone).max(code.seats_per_zone())
     };
     state.view.codes().any(is_crowded) || (outlasts_a_zone(gone) && !outlasts_a_zone(leaving))
@@ -99,7 +99,7 @@ fn most_voters(staying: usize) -> usize {
 /// voters would be in that one, while three outlast any zone.
 pub fn zones_too_small_for_five(state: &State) -> Option<[&str; 2]> {
     let mut sizes = BTreeMap::<_, usize>::new();
-    state.staying_nodes().for_each(|(_, node)| *sizes.entry(&*node.zone).or_default() += 1);
+    state.view.staying_nodes().for_each(|(_, node)| *sizes.entry(&*node.zone).or_default() += 1);
     let applies = sizes.len() == FEWEST_VOTERS && most_voters(sizes.values().sum()) > FEWEST_VOTERS;
     sizes.retain(|_, size| applies && *size == 1);
     Vec::from_iter(sizes.into_keys()).try_into().ok()
@@ -109,18 +109,18 @@ pub fn zones_too_small_for_five(state: &State) -> Option<[&str; 2]> {
 pub fn voters_wanted(state: &State) -> usize {
     match zones_too_small_for_five(state) {
         Some(_) => FEWEST_VOTERS,
-        None => most_voters(state.staying_nodes().count()),
+        None => most_voters(state.view.staying_nodes().count()),
     }
 }
 
 impl<'a> Zones<'a> {
     /// For a placement group.
     pub fn new(state: &'a State, code: Code) -> Self {
-        Self::with(state, most_in_one_zone(state.staying_disks(), code.seats(), &[]))
+        Self::with(state, most_in_one_zone(state.view.staying_disks(), code.seats(), &[]))
     }
 
     pub fn for_range(state: &'a State, voters: usize) -> Self {
-        Self::with(state, most_in_one_zone(state.staying_nodes(), voters, &[]))
+        Self::with(state, most_in_one_zone(state.view.staying_nodes(), voters, &[]))
     }
 
     fn with(state: &'a State, most_in_one: usize) -> Self {

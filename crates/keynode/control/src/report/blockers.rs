@@ -64,7 +64,7 @@ impl Reporter {
 
     fn is_new_key_on_its_way(&self, gap: Gap, tenant: TenantId) -> bool {
         let Gap::KeyNotHeld(voter) = gap else { return false };
-        let age = self.now.since(self.state.tenants[&tenant].active().created_at);
+        let age = self.now.since(self.state.keys.tenants()[&tenant].active().created_at);
         age < KEY_SPREADS_IN && !self.seems_down(voter) && self.trouble(voter).is_none()
     }
 
@@ -82,11 +82,13 @@ impl Reporter {
 
     /// What would hold up a job that started now.
     pub(super) fn foreseen_blockers(&self, tenant: TenantId, has_data: bool) -> Vec<Blocker> {
-        let down = self.state.storage_members().filter(|(id, _)| self.seems_down(*id));
+        let down = self.state.view.storage_members().filter(|(id, _)| self.seems_down(*id));
         let mut blockers: Vec<_> = down.map(|(id, _)| self.node_down(id)).collect();
-        blockers.extend(self.state.storage_members().filter_map(|(id, _)| self.trouble(id)));
+        blockers.extend(self.state.view.storage_members().filter_map(|(id, _)| self.trouble(id)));
         blockers.extend(self.paused(tenant));
-        if has_data && self.state.backup_maker() == Some(BackupMaker::Operator) {
+        if has_data
+            && self.state.backups.backup_maker(&self.state.view) == Some(BackupMaker::Operator)
+        {
             let advice = "All backups are made by hand, so the sweep would wait until one has the new \
                           key. Run `keyfall backup create` after the revocation, or give \
                           `--without-backup`.";
@@ -97,12 +99,14 @@ impl Reporter {
     }
 
     pub fn departure_blockers(&self, node: NodeId) -> Vec<Blocker> {
-        if self.state.nodes[&node].departure.is_none() {
+        if self.state.members[&node].departure.is_none() {
             return self.explain_gaps(&self.state.departure_gaps(node));
         }
         let mut blockers = self.explain_gaps(&self.state.gaps(Without::Disk(node)));
         blockers.splice(..0, self.names_withheld(node));
-        if self.state.is_safe(Without::Disk(node)) && !self.state.has_emptied_disk(node) {
+        if self.state.is_safe(Without::Disk(node))
+            && !self.state.members.has_emptied_disk(&self.state.view, &self.state.recovery, node)
+        {
             let advice = "It is handing over its last copies, and erasing its files.";
             blockers
                 .push(self.trouble(node).unwrap_or_else(|| self.on_node(node, "erasing", advice)));
@@ -128,7 +132,7 @@ impl Reporter {
             Gap::RangesToMove(node) => return self.range_waits(node),
             Gap::Down(node) => return vec![self.node_down(node)],
             Gap::Unfit(node) => {
-                let trouble = self.trouble(node).filter(|_| self.state.is_up(node));
+                let trouble = self.trouble(node).filter(|_| self.state.view.is_up(node));
                 return vec![trouble.unwrap_or_else(|| self.node_down(node))];
             }
             Gap::KeyNotHeld(node)
@@ -144,7 +148,7 @@ impl Reporter {
                               has space, and reaches every storage node.";
                 (node, "copying", advice)
             }
-            Gap::LogToHandOver(node) if !self.state.is_up(node) => {
+            Gap::LogToHandOver(node) if !self.state.view.is_up(node) => {
                 let advice = "It may have the last copies of some of the access log. Start it. \
                               `keyfall node evict` goes on without them, and so does the cluster \
                               after `evict_after`.";
@@ -192,7 +196,7 @@ impl Reporter {
                 (node, "key-not-spread", advice)
             }
             Gap::TooFewNodes(node) if self.state.view.nodes[&node].kind == NodeKind::Storage => {
-                let advice = if self.state.most_seats() > Code::Copies.seats() {
+                let advice = if self.state.view.most_seats() > Code::Copies.seats() {
                     "Six storage nodes must remain, since the cluster has used an erasure code. \
                      First add one: `keyfall node add`."
                 } else {
@@ -220,11 +224,11 @@ impl Reporter {
             return wait;
         }
         let subject = self.name_of_what_is_down(node);
-        let advice = if self.state.nodes[&node].departure.is_some() {
+        let advice = if self.state.members[&node].departure.is_some() {
             "The node is down, and its data is being rebuilt elsewhere. Tenants with jobs go first, and a \
              job goes on once its own share is copied. If that waits, `keyfall status` says for what."
                 .into()
-        } else if self.state.is_up(node) {
+        } else if self.state.view.is_up(node) {
             "The node has missed its last renewals. If it has stopped, start it.".into()
         } else {
             let first = if self.is_down_alone(node) { "Mend the disk" } else { "Start the node" };
@@ -242,7 +246,7 @@ impl Reporter {
 
     /// For a tenant whose sweep is held. Only a wait for a voter ends by itself.
     pub(super) fn backup_wait(&self, tenant: TenantId) -> Blocker {
-        if self.state.backup_maker() != Some(BackupMaker::Operator) {
+        if self.state.backups.backup_maker(&self.state.view) != Some(BackupMaker::Operator) {
             let advice = "The sweep begins once a backup has the new key, or every backup fails.";
             return Blocker::new("sweeping", advice);
         }
@@ -259,13 +263,13 @@ impl Reporter {
 
     pub(super) fn share_without_space(&self, node: NodeId, tenant: TenantId) -> Option<Blocker> {
         let state = &self.state;
-        let waits = state.may_be_excused(node)
+        let waits = state.jobs.may_be_excused(&state.view, &state.recovery, &state.members, node)
             && !state.view.is_abandoned(node)
             && planner::share_of(state, &self.loads, tenant, node) == Share::DoesNotFit;
         let subject = self.name_of_what_is_down(node);
         // To abandon it would not help, since such a group has too few seats left for any proof.
         let is_needed = || {
-            let mut groups = state.groups_kept_on(node).map(|(_, group)| group);
+            let mut groups = state.view.groups_kept_on(node).map(|(_, group)| group);
             groups.any(|group| state.view.witnesses_up(group).count() < group.code().safe())
         };
         let way_out = match waits && is_needed() {
@@ -331,7 +335,9 @@ impl Reporter {
 
     fn unverified(&self, survey: SurveyId) -> Vec<Blocker> {
         let has_strays = |(id, load): &(&NodeId, &std::sync::Arc<NodeLoad>)| {
-            self.state.was_restored() && self.state.is_up(**id) && load.stray_group.is_some()
+            self.state.recovery.was_restored()
+                && self.state.view.is_up(**id)
+                && load.stray_group.is_some()
         };
         let handing_over = self.loads.iter().find(has_strays).map(|(id, _)| self.name(*id));
         let explain = |chunk: &LackingChunk| {

@@ -44,7 +44,7 @@ pub(super) fn sum_totals<'a>(reports: impl Iterator<Item = &'a DiskReport>) -> S
 
 /// `None` until it is issued.
 pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
-    let facts = state.destructions.get(&serial)?;
+    let facts = state.evidence.destructions().get(&serial)?;
     let issued = facts.issued.as_ref()?;
     let names = match (issued.with_sealing, issued.excepts_older_files) {
         (false, _) => CLEAR_NAMES,
@@ -53,7 +53,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     };
     let uncounted =
         if state.may_have_run_old_formats() { UNCOUNTED_IF_UPGRADED } else { UNCOUNTED };
-    let name = |node: &NodeId| state.name_in_certificate(*node, serial);
+    let name = |node: &NodeId| state.members.name_in_certificate(&state.view, *node, serial);
     let reports = || facts.reports.iter().map(|(_, report)| report);
     let nodes = facts.reports.iter().enumerate().map(|(nth, (node, report))| NodeReport {
         node: if facts.summed.is_some() {
@@ -77,14 +77,18 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let backups = facts.backups.iter().map(|place| {
         format!("The backup at {place}: it holds a destroyed key until it is brought up to date.")
     });
-    let versions = facts.versions.iter().map(|it| &state.tenants[&facts.tenant].versions[it]);
+    let versions =
+        facts.versions.iter().map(|it| &state.keys.tenants()[&facts.tenant].versions[it]);
     let incidents = versions.filter_map(|record| record.revoked.as_ref()?.incident.as_ref());
     let mut reasons = Vec::from_iter(incidents.clone().filter_map(|it| it.reason.as_deref()));
     reasons.dedup();
     Some(Certificate {
         reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
         leaked_at: incidents.filter_map(|it| it.leaked_at).min(),
-        routine: facts.versions.iter().all(|it| state.was_revoked_by_routine(facts.tenant, *it)),
+        routine: facts
+            .versions
+            .iter()
+            .all(|it| state.keys.was_revoked_by_routine(facts.tenant, *it)),
         format: FORMAT,
         serial,
         cluster: format!("{:016x}", state.cluster?.0),
@@ -116,11 +120,11 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .map(|it| write_off_record(state, serial, it))
             .collect(),
         exposure_list: facts.list.as_ref().and_then(|list| list.parts.clone()),
-        audit_heads: state.heads_of(issued).to_vec(),
+        audit_heads: state.evidence.heads_of(issued).to_vec(),
         not_scanned: former_disks
             .chain(backups)
             .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
-            .chain(state.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
+            .chain(state.recovery.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
             .chain(issued.excepts_forgotten_disks.then(|| FORGOTTEN_DISKS.into()))
             .chain(NEVER_SCANNED.map(String::from))
             .chain(
@@ -134,9 +138,9 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
 }
 
 fn write_off_record(state: &State, serial: u64, order: &WrittenOff) -> WriteOffRecord {
-    let mut disks_outstanding = state.describe_unsearched(&order.unsearched);
+    let mut disks_outstanding = state.members.describe_unsearched(&state.view, &order.unsearched);
     for (disk, (id, _)) in disks_outstanding.iter_mut().zip(&order.unsearched) {
-        disk.node = state.name_in_certificate(*id, serial);
+        disk.node = state.members.name_in_certificate(&state.view, *id, serial);
     }
     WriteOffRecord {
         chunks: order.chunks.iter().map(ToString::to_string).collect(),
@@ -147,7 +151,7 @@ fn write_off_record(state: &State, serial: u64, order: &WrittenOff) -> WriteOffR
 }
 
 fn destroyed_version(state: &State, tenant: TenantId, version: KeyVersion) -> DestroyedVersion {
-    let record = state.tenants[&tenant].versions[&version].clone();
+    let record = state.keys.tenants()[&tenant].versions[&version].clone();
     let revoked = record.revoked.unwrap_or_default();
     let ordered = record.destroy.unwrap_or_default().ordered;
     DestroyedVersion {
@@ -162,7 +166,7 @@ fn destroyed_version(state: &State, tenant: TenantId, version: KeyVersion) -> De
 }
 
 fn undated(state: &State, tenant: TenantId, version: KeyVersion) -> Option<String> {
-    let record = &state.tenants[&tenant].versions[&version];
+    let record = &state.keys.tenants()[&tenant].versions[&version];
     let lost = match (record.is_creation_undated, record.is_revocation_undated) {
         (true, true) => "made and revoked",
         (true, false) => "made",
@@ -176,7 +180,7 @@ fn undated(state: &State, tenant: TenantId, version: KeyVersion) -> Option<Strin
 }
 
 fn outstanding(state: &State, serial: u64, (id, why): Outstanding) -> OutstandingDisk {
-    let issued = state.destructions.get(&serial).and_then(|facts| facts.issued.as_ref());
+    let issued = state.evidence.destructions().get(&serial).and_then(|facts| facts.issued.as_ref());
     let reason = match why {
         WhyOutstanding::Evicted => "evicted, and has not confirmed its erasure",
         WhyOutstanding::Unconfirmed => "has not confirmed that the key file is erased",
@@ -195,14 +199,15 @@ fn outstanding(state: &State, serial: u64, (id, why): Outstanding) -> Outstandin
         }
         WhyOutstanding::FormerDisk => "ran on another disk, which has not come back",
     };
-    let (node, kind) = (state.name_in_certificate(id, serial), state.view.nodes[&id].kind);
+    let (node, kind) =
+        (state.members.name_in_certificate(&state.view, id, serial), state.view.nodes[&id].kind);
     OutstandingDisk { node, kind, reason: reason.into() }
 }
 
 impl State {
     /// Empty until the certificate is issued.
     pub fn worded_addenda(&self, serial: u64) -> Vec<Addendum> {
-        let all = self.addenda_of(serial);
+        let all = self.evidence.addenda_of(serial);
         let Some(original) = all.first().and_then(|_| certificate(self, serial)) else {
             return Vec::new();
         };
@@ -224,9 +229,10 @@ impl State {
 /// Newest first.
 pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<CertificateSummary> {
     let summary = |serial: &u64| {
-        let facts = &state.destructions[serial];
+        let facts = &state.evidence.destructions()[serial];
         facts.issued.as_ref()?;
-        let has_addendum = |disk: &_| state.addenda_of(*serial).iter().any(|it| it.disk == *disk);
+        let has_addendum =
+            |disk: &_| state.evidence.addenda_of(*serial).iter().any(|it| it.disk == *disk);
         Some(CertificateSummary {
             serial: *serial,
             tenant: name_to_ask_by(state, facts.tenant),
@@ -236,7 +242,7 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
             disks_accounted_for: facts.outstanding().filter(has_addendum).count() as u32,
         })
     };
-    let serials = tenants.iter().flat_map(|tenant| &state.tenants[tenant].destructions);
+    let serials = tenants.iter().flat_map(|tenant| state.evidence.serials_of(*tenant));
     let mut summaries: Vec<_> = serials.filter_map(summary).collect();
     summaries.sort_by_key(|summary| std::cmp::Reverse(summary.serial));
     summaries
@@ -244,6 +250,6 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
 
 pub(super) fn name_to_ask_by(state: &State, id: TenantId) -> String {
     let tenant = &state.view.tenants[&id];
-    let is_own = state.tenant_names.get(&tenant.name) == Some(&id);
+    let is_own = state.keys.tenant_names().get(&tenant.name) == Some(&id);
     if is_own { tenant.name.clone() } else { tenant.name_once_taken(id) }
 }

@@ -33,18 +33,19 @@ impl Reporter {
     }
 
     pub(super) fn access_keys_at_risk(&self) -> Option<Blocker> {
-        let at_risk = self.state.access_keys_at_risk(self.now);
+        let at_risk =
+            self.state.access.access_keys_at_risk(&self.state.view, &self.state.clock, self.now);
         let keys = format!(
             "the secrets of {} access key(s) that still work, of {}. `keyfall access-key at-risk` lists \
              them. Replace them with `keyfall access-key rotate --all --overlap 72h`",
             at_risk.values().map(Vec::len).sum::<usize>(),
             first_few(at_risk.keys().map(|id| &*self.state.view.tenants[id].name).collect()),
         );
-        let theft = self.state.open_thefts().find(|(_, it)| it.awaits(TheftStep::AccessKeys));
+        let theft = self.state.view.open_thefts().find(|(_, it)| it.awaits(TheftStep::AccessKeys));
         let advice = match theft {
             Some((number, theft)) => format!(
                 "Whoever stole {} may have {keys}, in the order that `keyfall incident show {number}` gives.",
-                self.state.name_of_stolen(theft.stolen())
+                self.state.view.name_of_stolen(theft.stolen())
             ),
             None => format!(
                 "Every tenant's key was revoked, so a key node may have been read. Its files yield \

@@ -21,7 +21,7 @@ impl Reporter {
     /// The fullest node's `amount` over the slowest node's time, in the latest job that has one and
     /// ran freely and alone.
     fn measured_per_s(&self, amount: impl Fn(SweepTotals) -> Option<u64>) -> Option<u64> {
-        let all = || self.state.destructions.values();
+        let all = || self.state.evidence.destructions().values();
         all().rev().filter(|facts| !facts.held_back).find_map(|facts| {
             let reports = || facts.reports.iter().map(|(_, report)| report);
             let fullest = reports().map(|it| it.totals).max_by_key(|totals| totals.bytes)?;
@@ -58,7 +58,7 @@ impl Reporter {
         };
 
         // A node that did not answer is taken to have an even share of what objects refer to.
-        let members = u64::from(count(self.state.storage_members())).max(1);
+        let members = u64::from(count(self.state.view.storage_members())).max(1);
         let silent = members.saturating_sub(holdings.len() as u64);
         let [share_bytes, share_copies] =
             [data.stored_bytes(), data.records()].map(|all| all / members);
@@ -68,7 +68,7 @@ impl Reporter {
             amounts.clone().fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
         let longest = amounts.map(|(bytes, copies)| milliseconds(bytes, copies)).max();
         let sweep_s = longest.unwrap_or(0).div_ceil(1000).max(1);
-        let dead = self.state.storage_members().map(|(id, _)| id);
+        let dead = self.state.view.storage_members().map(|(id, _)| id);
         let dead = Vec::from_iter(dead.filter(|id| self.seems_down(*id)));
         let answered = holdings.len().max(1) as u64;
         let share = MeanShare {

@@ -36,7 +36,7 @@ impl Reporter {
             let half = range.voters.len() / 2;
             present.contains(&node) && present.len() > half && unbarred.count() <= half
         };
-        let ranges = self.state.directory.onward_from(&Position::default());
+        let ranges = self.state.placement.directory().onward_from(&Position::default());
         let ranges: Vec<_> =
             ranges.filter(|range| range.voters.contains(&node)).filter(waits).collect();
         if ranges.is_empty() {
@@ -80,7 +80,7 @@ impl Reporter {
             return None;
         }
         let mut earlier = BTreeSet::new();
-        let ranges = self.state.directory.onward_from(&Position::default());
+        let ranges = self.state.placement.directory().onward_from(&Position::default());
         for range in ranges.filter(|range| range.voters.contains(&node)) {
             let mut denied = self.present_voters(range);
             denied.retain(|id| view.is_denied_names(*id));
@@ -130,7 +130,7 @@ impl Reporter {
 
     fn sealed_disk(&self, node: NodeId) -> Option<Blocker> {
         let waits = self.state.view.condition(node).has_erased_all
-            && self.state.nodes[&node].unerased_since.is_some();
+            && self.state.members[&node].unerased_since.is_some();
         let advice = || {
             format!(
                 "It had erased its disk after its eviction, and has started on an earlier one, for which it \

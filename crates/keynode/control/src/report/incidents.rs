@@ -89,7 +89,7 @@ impl Reporter {
             let advice = format!(
                 "Incident {number}, the theft of {}, has steps that are neither done nor waived: {steps}. \
                  `keyfall incident show {number}` says what to do.",
-                self.state.name_of_stolen(theft.stolen())
+                self.state.view.name_of_stolen(theft.stolen())
             );
             (!left.is_empty()).then(|| Blocker::new("incident-open", advice))
         };
@@ -126,15 +126,20 @@ impl Reporter {
                 Stolen::StorageNode(_) => StolenKind::StorageNode,
                 Stolen::Backup(_) => StolenKind::Backup,
             },
-            name: self.state.name_of_stolen(theft.stolen()).into(),
+            name: self.state.view.name_of_stolen(theft.stolen()).into(),
             opened_at: opened.time,
             opened_by: opened.actor.clone(),
             reason: cause.and_then(|it| it.reason.clone()),
             leaked_at: cause.and_then(|it| it.leaked_at),
             contained: theft.is_contained()
                 && (!theft.awaits(TheftStep::TenantKeys)
-                    || self.state.tenants_to_reprotect(theft).is_empty()
-                        && self.state.tenants_with_stolen_keys(theft).iter().all(is_fenced)),
+                    || self.state.keys.tenants_to_reprotect(&self.state.view, theft).is_empty()
+                        && self
+                            .state
+                            .keys
+                            .tenants_with_stolen_keys(&self.state.view, theft)
+                            .iter()
+                            .all(is_fenced)),
             closed: left.is_empty(),
             closed_at: theft.closed_at().filter(|_| left.is_empty()),
             steps: theft.steps().iter().map(step).collect(),
@@ -164,7 +169,7 @@ impl Reporter {
 
     /// Whether control would refuse to evict the stolen node now.
     pub fn needs_stolen_node(&self, theft: &Theft) -> bool {
-        self.state.stolen_disks(theft).into_iter().any(|id| {
+        self.state.view.stolen_disks(theft).into_iter().any(|id| {
             self.state.view.nodes[&id].membership == Membership::Member
                 && !self.state.is_safe(Without::Member(id))
         })
@@ -180,7 +185,7 @@ impl Reporter {
                  Make a new key with `keyfall backup public-key`. Give each voter that and a new `dir` in \
                  `[backup]`, and restart it. Then run `keyfall backup forget PLACE` for each of those. If \
                  none is under the stolen key, waive this step.",
-                self.state.backups_under_stolen_key(theft).join(", ")
+                self.state.backups.backups_under_stolen_key(theft).join(", ")
             )),
             TheftStep::SealingKeys => waiting(format!(
                 "{NAMES_STAY_EXPOSED} The thief can read objects' names, metadata, tags and digests, and \
@@ -202,7 +207,7 @@ impl Reporter {
                  admin config. Make one new admin token with `keyfall admin-token add`, and `keyfall admin-token \
                  remove` all others. There are {}. Add further ones once this step is done. The node's files \
                  have only hashes, so if only those were taken, waive this step.",
-                first_few(self.state.token_names().collect())
+                first_few(self.state.view.token_names().collect())
             )),
             TheftStep::S3Ca => waiting(
                 "The node's S3 certificate lets the thief pose as it to S3 clients. Before the step ca, run \
@@ -213,7 +218,7 @@ impl Reporter {
             ),
             TheftStep::Ca => waiting(self.ca_advice(theft)),
             TheftStep::AccessKeys => self.access_keys_standing(),
-            TheftStep::Webhook if self.state.is_credential_key_leaked() => replacing_credential_key(),
+            TheftStep::Webhook if self.state.view.is_credential_key_leaked() => replacing_credential_key(),
             TheftStep::Webhook => waiting(
                 "The thief can work out the webhook's secret, and may have its address. Run `keyfall webhook \
                  set URL` again, and give the receiver the new secret."
@@ -223,7 +228,7 @@ impl Reporter {
     }
 
     fn shut_out_standing(&self, theft: &Theft) -> Standing {
-        let name = self.state.name_of_stolen(theft.stolen());
+        let name = self.state.view.name_of_stolen(theft.stolen());
         let (evict, abandon) = (
             format!("keyfall node evict {}", quoted(name)),
             format!("keyfall node abandon {}", quoted(name)),
@@ -235,7 +240,7 @@ impl Reporter {
             );
         }
         let blockers =
-            self.state.addressee(name).map(|id| self.refusal_blockers(id, NodeChange::Evict));
+            self.state.view.addressee(name).map(|id| self.refusal_blockers(id, NodeChange::Evict));
         let causes = String::from_iter(
             blockers.iter().flatten().map(|it| format!(" [{}] {}", it.kind, it.advice)),
         );
@@ -247,7 +252,8 @@ impl Reporter {
     }
 
     fn tenant_keys_standing(&self, theft: &Theft) -> Standing {
-        let (state, left) = (&self.state, self.state.tenants_with_stolen_keys(theft));
+        let (state, left) =
+            (&self.state, self.state.keys.tenants_with_stolen_keys(&self.state.view, theft));
         let progress =
             format!("{} tenant(s) have a stolen key that is not destroyed yet.", left.len());
         let obstacle = |id: &TenantId| {
@@ -255,13 +261,15 @@ impl Reporter {
             if tenant.steering.paused {
                 Some(format!("The sweep of {name} is paused: run `keyfall sweep resume {name}`."))
             } else if tenant.is_held_for_backup()
-                && state.backup_maker() == Some(crate::state::BackupMaker::Operator)
+                && state.backups.backup_maker(&state.view)
+                    == Some(crate::state::BackupMaker::Operator)
             {
                 Some("The sweeps wait for a backup of the new keys. Run `keyfall backup create`, never with a stolen \
                       backup key, or `keyfall sweep resume --all --without-backup`.".into())
             } else {
                 let is_put_off =
-                    state.due_versions(*id, self.now).len() < tenant.revoked_versions().count();
+                    state.keys.due_versions(&state.view, &state.clock, *id, self.now).len()
+                        < tenant.revoked_versions().count();
                 is_put_off.then(|| format!("A destruction is put off or not ordered: run `keyfall key destroy {name} --wait`."))
             }
         };
@@ -293,8 +301,13 @@ impl Reporter {
     }
 
     fn access_keys_standing(&self) -> Standing {
-        let at_risk =
-            Vec::from_iter(self.state.access_keys_at_risk(self.now).into_values().flatten());
+        let at_risk = Vec::from_iter(
+            self.state
+                .access
+                .access_keys_at_risk(&self.state.view, &self.state.clock, self.now)
+                .into_values()
+                .flatten(),
+        );
         let ends = at_risk.iter().map(|id| Some(self.state.view.succession_of(id)?.ends_at));
         match ends.collect::<Option<Vec<_>>>().map(|ends| ends.into_iter().max()) {
             Some(None) => replacing_credential_key(),

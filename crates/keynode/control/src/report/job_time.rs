@@ -37,14 +37,21 @@ impl Reporter {
         for &disk in dead {
             wait_s = wait_s.max(self.until_departure(disk)?.as_secs());
             let has_job = self.state.jobs.contains_key(&tenant);
-            let is_leaving = has_job && self.state.may_be_excused(disk);
+            let is_leaving = has_job
+                && self.state.jobs.may_be_excused(
+                    &self.state.view,
+                    &self.state.recovery,
+                    &self.state.members,
+                    disk,
+                );
             match is_leaving.then(|| planner::share_of(&self.state, &self.loads, tenant, disk)) {
                 Some(Share::DoesNotFit) => return None,
                 Some(Share::Fetched) => {}
                 Some(Share::Fetching) | None => bytes += share.bytes,
             }
         }
-        let up = u64::from(count(self.state.storage_members())).saturating_sub(dead.len() as u64);
+        let up =
+            u64::from(count(self.state.view.storage_members())).saturating_sub(dead.len() as u64);
         let sources = (up / 3).clamp(1, MOST_SOURCES * dead.len().max(1) as u64);
         Some(wait_s + bytes / sources / COPIED_BYTES_PER_S + share.copies / PROVEN_COPIES_PER_S)
     }
@@ -52,10 +59,10 @@ impl Reporter {
     /// `None` if the cluster cannot do without the disk.
     fn until_departure(&self, disk: NodeId) -> Option<Duration> {
         let state = &self.state;
-        if state.nodes[&disk].departure.is_some() {
+        if state.members[&disk].departure.is_some() {
             return Some(Duration::ZERO);
         }
-        let silence = state.unfit_for(disk).max(self.silence(disk));
+        let silence = state.members.unfit_for(&state.clock, disk).max(self.silence(disk));
         let left = state.view.settings.evict_after.saturating_sub(silence);
         state.departure_gaps(disk).is_empty().then_some(left)
     }

@@ -57,7 +57,8 @@ impl Reporter {
                           groups. Part of this object may be among them, so delete nothing. If this \
                           lasts, start any node that is down, and see this node's log.";
             Blocker::new("too-few-copies", advice).on(name)
-        } else if self.state.has_unverified_live_key(chunk.object.tenant) {
+        } else if self.state.recovery.has_unverified_live_key(&self.state.view, chunk.object.tenant)
+        {
             let advice = "Part of this object cannot be read. Control was restored, and may have the \
                           wrong key for it. Start any node that is down or was given up, or stop one \
                           voter and run `keyfall backup restore` there with a later backup, without \

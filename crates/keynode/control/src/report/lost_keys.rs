@@ -16,7 +16,7 @@ use crate::state::State;
 const MAX_LOST: usize = 20;
 
 pub fn find_key(state: &State, fingerprint: Fingerprint) -> ControlResult<FoundKey> {
-    let found = state.tenants.iter().find_map(|(id, record)| {
+    let found = state.keys.tenants().iter().find_map(|(id, record)| {
         let (version, _) =
             record.versions.iter().find(|(_, key)| key.fingerprint == fingerprint)?;
         let key = keys(state, *id).into_iter().find(|key| key.version == *version)?;
@@ -30,7 +30,7 @@ pub fn find_key(state: &State, fingerprint: Fingerprint) -> ControlResult<FoundK
             "{fingerprint} is one of the cluster's own keys, so a key node or a backup was read; run \
              `keyfall incident open`, which replaces every tenant's key and every access key"
         )),
-        false if state.was_restored() => ControlError::NotFound(format!(
+        false if state.recovery.was_restored() => ControlError::NotFound(format!(
             "control does not know the key {fingerprint}. It was restored, so that may be a key \
              that was made and destroyed after its backup"
         )),
@@ -44,11 +44,11 @@ impl Reporter {
         let (state, view) = (&self.state, &self.state.view);
         let lost = view.tenants.keys().filter_map(|tenant| self.lost_key(*tenant));
         let lost = self.lost_cluster_keys().chain(lost);
-        let mut problems = state.awaited_disks();
+        let mut problems = state.recovery.awaited_disks(&state.view, &state.members);
         problems.extend(lost.take(MAX_LOST).map(|advice| Blocker::new("key-lost", advice)));
-        problems.extend(state.lost_orders().take(MAX_LOST));
-        problems.extend(state.unverified_active_keys().take(MAX_LOST));
-        problems.extend(state.undecided_destructions().iter().take(MAX_LOST).map(|id| {
+        problems.extend(state.recovery.lost_orders(&state.view).take(MAX_LOST));
+        problems.extend(state.recovery.unverified_active_keys(&state.view).take(MAX_LOST));
+        problems.extend(state.recovery.undecided_destructions(&state.keys, ).iter().take(MAX_LOST).map(|id| {
             let name = quoted(&view.tenants[id].name);
             Blocker::new("destruction-undecided", format!(
                 "Control was restored, and cannot know whether the revoked keys of {name} were to be \
@@ -75,7 +75,11 @@ impl Reporter {
 
     pub fn unheard_keys(&self, nodes: &[NodeId]) -> Vec<Blocker> {
         let blocker = |&node: &NodeId| {
-            let (kind, step) = match self.state.may_have_stand_in(node) {
+            let (kind, step) = match self.state.members.may_have_stand_in(
+                &self.state.view,
+                &self.state.recovery,
+                node,
+            ) {
                 true => (
                     "other-disk",
                     format!(
@@ -95,8 +99,11 @@ impl Reporter {
     /// Advice, if the tenant has a live key that is lost.
     pub(super) fn lost_key(&self, tenant: TenantId) -> Option<String> {
         let facts = &self.state.view.tenants[&tenant];
-        let mut lost =
-            facts.live_keys.iter().rev().filter(|(it, _)| self.state.has_lost_key(tenant, **it));
+        let mut lost = facts
+            .live_keys
+            .iter()
+            .rev()
+            .filter(|(it, _)| self.state.members.has_lost_key(&self.state.view, tenant, **it));
         let (version, key) = lost.next()?;
         let (name, way_back) = (quoted(&facts.name), way_back(key.fingerprint));
         let mut advice = format!(
@@ -129,18 +136,16 @@ impl Reporter {
         let first = view.credential_key.map(|key| (CREDENTIAL_KEY, key));
         let later = view.cluster_keys.iter().map(|(name, key)| (*name, *key));
         let keys = first.into_iter().chain(later.filter(|(name, _)| *name != UNUSED_KEY));
-        keys.filter(|((owner, version), _)| self.state.has_lost_key(*owner, *version)).map(
-            |(name, key)| {
-                let effect = match name {
-                    CREDENTIAL_KEY => "seals the storage nodes' disks, so none of them can start",
-                    _ => "some S3 secrets derive from, so those access keys fail",
-                };
-                format!(
-                    "No key node that is up has the cluster's key that {effect}. {}",
-                    way_back(key)
-                )
-            },
-        )
+        keys.filter(|((owner, version), _)| {
+            self.state.members.has_lost_key(&self.state.view, *owner, *version)
+        })
+        .map(|(name, key)| {
+            let effect = match name {
+                CREDENTIAL_KEY => "seals the storage nodes' disks, so none of them can start",
+                _ => "some S3 secrets derive from, so those access keys fail",
+            };
+            format!("No key node that is up has the cluster's key that {effect}. {}", way_back(key))
+        })
     }
 }
 

@@ -83,11 +83,11 @@ impl Reporter {
 
     /// Sooner than its lease runs out, so that advice names the real trouble.
     fn seems_down(&self, node: NodeId) -> bool {
-        !self.state.is_up(node) || self.silence(node) > self.state.longest_silence()
+        !self.state.view.is_up(node) || self.silence(node) > self.state.view.longest_silence()
     }
 
     fn live_loads(&self) -> impl Iterator<Item = &NodeLoad> {
-        self.loads.iter().filter(|(node, _)| self.state.is_up(**node)).map(|(_, load)| &**load)
+        self.loads.iter().filter(|(node, _)| self.state.view.is_up(**node)).map(|(_, load)| &**load)
     }
 
     fn worst_p99_us(&self) -> u32 {
@@ -102,7 +102,7 @@ impl Reporter {
     /// By tenant, on the member nodes that have yet to report a clean disk.
     fn work_left(&self) -> BTreeMap<TenantId, WorkLeft> {
         let mut left = BTreeMap::<_, WorkLeft>::new();
-        for (id, node) in self.state.storage_members() {
+        for (id, node) in self.state.view.storage_members() {
             for (tenant, progress) in self.loads.get(&id).iter().flat_map(|load| &load.sweeps) {
                 if self
                     .state

@@ -45,7 +45,7 @@ impl Reporter {
         let is_leaving = matches!(state, NodeState::Draining | NodeState::Evicting);
         let votes =
             node.kind != NodeKind::KeyVoter || self.voters.contains(&(id, node.incarnation));
-        let standing = self.state.nodes[&id].standing.clone().unwrap_or_default();
+        let standing = self.state.members[&id].standing.clone().unwrap_or_default();
         // No gap names a learner, since nothing relies on its disk.
         let is_sick_learner =
             node.kind == NodeKind::KeyLearner && standing.is_sick(self.state.format());
@@ -67,12 +67,16 @@ impl Reporter {
                 && !is_sick_learner,
             silent_s: self
                 .silence(id)
-                .max(if node.up { Duration::ZERO } else { self.state.unfit_for(id) })
+                .max(if node.up {
+                    Duration::ZERO
+                } else {
+                    self.state.members.unfit_for(&self.state.clock, id)
+                })
                 .as_secs(),
             incarnation: node.incarnation.0,
             groups: groups.all,
             groups_unfilled: groups.unfilled,
-            ranges: self.state.directory.ranges_on(id),
+            ranges: self.state.placement.directory().ranges_on(id),
             stored_bytes: load.stored_bytes,
             free_bytes: load.free_bytes,
             foreground_p99_us: load.foreground_p99_us,
@@ -89,16 +93,20 @@ impl Reporter {
     }
 
     fn node_state(&self, id: NodeId) -> NodeState {
-        let is_drained =
-            || self.state.is_safe(Without::Disk(id)) && self.state.has_emptied_disk(id);
-        match self.state.nodes[&id].departure.as_ref().map(|leaving| leaving.reason) {
+        let is_drained = || {
+            self.state.is_safe(Without::Disk(id))
+                && self.state.members.has_emptied_disk(&self.state.view, &self.state.recovery, id)
+        };
+        match self.state.members[&id].departure.as_ref().map(|leaving| leaving.reason) {
             Some(Reason::Drain) if is_drained() => NodeState::Drained,
             Some(Reason::Drain) => NodeState::Draining,
             Some(_) => NodeState::Evicting,
             None if self.state.view.nodes[&id].membership == Membership::Evicted => {
                 NodeState::Evicted
             }
-            None if self.state.abandoned_voters().any(|voter| voter == id) => NodeState::Evicting,
+            None if self.state.view.abandoned_voters().any(|voter| voter == id) => {
+                NodeState::Evicting
+            }
             None => NodeState::Member,
         }
     }
@@ -122,9 +130,9 @@ impl Reporter {
             groups: view.groups.len() as u32,
             groups_moving: count(view.groups.values().filter(|group| group.moving.is_some())),
             groups_degraded: count(view.degraded_groups()),
-            ranges: state.directory.range_count() as u32,
+            ranges: state.placement.directory().range_count() as u32,
             tenants: count(view.tenants.keys().filter(|id| !state.is_deleted(**id))),
-            jobs_open: (state.jobs.len() + state.uncertified.len()) as u32,
+            jobs_open: (state.jobs.len() + state.evidence.uncertified().len()) as u32,
             jobs_past_deadline: count(deadlines.filter(|deadline| *deadline < self.now)),
             bytes_left: self.work_left().values().map(|left| left.bytes).sum(),
             sweep_bytes_per_s: self.live_loads().map(|load| load.sweep_bytes_per_s).sum(),
@@ -162,7 +170,10 @@ impl Reporter {
         let advice = "Control has no room for another certificate of every tenant. Once it is full, \
                       each job drops its tenant's oldest certificate and that job's exposure list. \
                       Save them with `keyfall evidence export`.";
-        self.state.may_soon_drop_certificates().then(|| Blocker::new("certificates-full", advice))
+        self.state
+            .evidence
+            .may_soon_drop_certificates(&self.state.view, &self.state.keys)
+            .then(|| Blocker::new("certificates-full", advice))
     }
 
     fn lost_ranges(&self) -> Option<Blocker> {

@@ -27,10 +27,15 @@ pub struct JobWatch {
 impl JobWatch {
     pub fn look(&mut self, reporter: &Reporter, now: Duration) -> Vec<Notice> {
         let state = &reporter.state;
-        let uncertified = state.uncertified.iter().map(|serial| &state.destructions[serial].tenant);
-        let all = state.jobs.keys().chain(uncertified).chain(state.announced_as_blocked().keys());
+        let uncertified = state
+            .evidence
+            .uncertified()
+            .iter()
+            .map(|serial| &state.evidence.destructions()[serial].tenant);
+        let all =
+            state.jobs.keys().chain(uncertified).chain(state.webhook.announced_as_blocked().keys());
         let all = BTreeSet::from_iter(all.copied());
-        let most = NODES_WALKED_AT_ONCE.div_ceil(state.nodes.len().max(50));
+        let most = NODES_WALKED_AT_ONCE.div_ceil(state.members.len().max(50));
         let first = if self.next_turn < all.len() { self.next_turn } else { 0 };
         self.next_turn = first + most;
         let due = self.differs_since.iter().filter(|(_, since)| now >= **since + LASTING);
@@ -38,7 +43,9 @@ impl JobWatch {
         chosen.extend(all.into_iter().skip(first).take(most));
 
         let changes = chosen.into_iter().filter_map(|tenant| self.judge(reporter, tenant, now));
-        let is_overdue = |id: &TenantId| state.newly_overdue(*id, reporter.now).is_some();
+        let is_overdue = |id: &TenantId| {
+            state.webhook.newly_overdue(&state.view, &state.jobs, *id, reporter.now).is_some()
+        };
         let overdue = state.jobs.keys().copied().filter(is_overdue).map(Notice::Overdue);
         changes.chain(overdue).take(MOST_NOTICES).collect()
     }
@@ -53,7 +60,7 @@ impl JobWatch {
         causes.truncate(MOST_BLOCKERS);
         let blocked =
             latest_job(&reporter.state, tenant).map(|(job, _)| job).filter(|_| !causes.is_empty());
-        if blocked.as_ref() == reporter.state.announced_as_blocked().get(&tenant) {
+        if blocked.as_ref() == reporter.state.webhook.announced_as_blocked().get(&tenant) {
             return None;
         }
         if now < since + LASTING {

@@ -20,8 +20,8 @@ const AUDIT_COMPARED_IN: Duration = Duration::from_secs(5);
 impl Reporter {
     pub(super) fn service_problems(&self) -> Vec<Blocker> {
         // Control itself holds the storage nodes back, and `awaited_disks` says for whom.
-        if self.state.is_gathering() {
-            let voters = self.state.view.key_voters().filter(|node| self.state.is_up(*node));
+        if self.state.recovery.is_gathering() {
+            let voters = self.state.view.key_voters().filter(|node| self.state.view.is_up(*node));
             let faults = voters.flat_map(|node| [self.trouble(node), self.wrong_clock(node)]);
             return self.too_few_key_voters().into_iter().chain(faults.flatten()).collect();
         }
@@ -54,16 +54,17 @@ impl Reporter {
 
     /// A storage node that was evicted only for silence would come back, were it not refused.
     fn is_shut_out(&self, id: NodeId) -> bool {
-        let record = &self.state.nodes[&id];
+        let record = &self.state.members[&id];
         record.misplaced.is_some() && !record.stays_out && self.state.view.is_storage(id)
     }
 
     /// Nodes that were given up and run again, while too few others are left to take writes.
     fn needed_returners(&self) -> Vec<Blocker> {
         let state = &self.state;
-        let is_short = state.count_staying_nodes(&[]) < state.most_seats();
-        let is_back =
-            |id: &NodeId| is_short && state.is_up(*id) && state.nodes[id].departure.is_some();
+        let is_short = state.view.count_staying_nodes(&[]) < state.view.most_seats();
+        let is_back = |id: &NodeId| {
+            is_short && state.view.is_up(*id) && state.members[id].departure.is_some()
+        };
         // If the whole node was given up, it is named once, and one order covers all its disks.
         let name = |id: NodeId| {
             let mut disks = state.view.disks_beside(id).map(|disk| &state.view.nodes[&disk]);
@@ -78,14 +79,14 @@ impl Reporter {
             );
             Blocker::new("too-few-nodes", advice).on(name)
         };
-        let names = state.storage_members().map(|(id, _)| id).filter(is_back).map(name);
+        let names = state.view.storage_members().map(|(id, _)| id).filter(is_back).map(name);
         BTreeSet::from_iter(names).into_iter().map(blocker).collect()
     }
 
     /// Control has a leader without most of them if one voter has founded it alone after a restore.
     fn too_few_key_voters(&self) -> Option<Blocker> {
         let (up, down): (Vec<_>, Vec<_>) =
-            self.state.view.key_voters().partition(|node| self.state.is_up(*node));
+            self.state.view.key_voters().partition(|node| self.state.view.is_up(*node));
         let names = Vec::from_iter(down.iter().map(|node| self.name(*node))).join(", ");
         let advice = format!(
             "Most voting key nodes are down ({names}), so no key can be made or revoked, and the \
@@ -97,9 +98,9 @@ impl Reporter {
 
     fn waiting_audits(&self) -> Vec<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
-        let down = view.key_voters().filter(|id| !state.is_up(*id) && !view.is_abandoned(*id));
+        let down = view.key_voters().filter(|id| !state.view.is_up(*id) && !view.is_abandoned(*id));
         let down = Vec::from_iter(down.map(|id| self.name(id)));
-        let left = view.key_voters().filter(|id| state.is_up(*id) && !view.is_abandoned(*id));
+        let left = view.key_voters().filter(|id| state.view.is_up(*id) && !view.is_abandoned(*id));
         // Voters can be abandoned only if most remain.
         let lacking = (view.key_voters().count() + 1).saturating_sub(left.count() * 2);
         let blocker = |id| {
@@ -128,8 +129,10 @@ impl Reporter {
             );
             self.on_node(id, "audit-waits", advice)
         };
-        let is_late = |id: &NodeId| state.time_since_interruption(*id) > AUDIT_COMPARED_IN;
-        state.voters_refilling_audit().filter(is_late).map(blocker).collect()
+        let is_late = |id: &NodeId| {
+            state.members.time_since_interruption(&state.clock, *id) > AUDIT_COMPARED_IN
+        };
+        state.members.voters_refilling_audit(&state.view).filter(is_late).map(blocker).collect()
     }
 
     /// One of the node's groups waits for its earlier disk.
@@ -143,12 +146,20 @@ impl Reporter {
             )
         };
         self.lost_group(node).or_else(|| {
-            self.state.is_held_as_stand_in(node).then(|| self.on_node(node, "other-disk", advice()))
+            self.state
+                .members
+                .is_held_as_stand_in(
+                    &self.state.view,
+                    &self.state.clock,
+                    &self.state.placement,
+                    node,
+                )
+                .then(|| self.on_node(node, "other-disk", advice()))
         })
     }
 
     pub(super) fn unmounted_disks(&self) -> impl Iterator<Item = Blocker> {
-        let members = self.state.storage_members().map(|(id, _)| id);
+        let members = self.state.view.storage_members().map(|(id, _)| id);
         members.filter(|id| self.state.view.condition(*id).is_unmounted()).map(|id| {
             let advice = format!(
                 "It seems to run on a bare mount point, so each write also needs a copy on another \
@@ -169,17 +180,24 @@ impl Reporter {
                 quoted(self.name(node))
             )
         };
-        self.state.awaits_disk_for_group(node).then(|| self.on_node(node, "other-disk", advice()))
+        self.state
+            .members
+            .awaits_disk_for_group(&self.state.view, node)
+            .then(|| self.on_node(node, "other-disk", advice()))
     }
 
     /// The node runs only once its disk or folder is back, or is given up.
     pub(super) fn folder_wait(&self, node: NodeId) -> Option<Blocker> {
-        if let Some((why, _)) = self.state.nodes[&node].misplaced {
+        if let Some((why, _)) = self.state.members[&node].misplaced {
             let kind = match why {
                 Misplaced::BareMountPoint => "mount-missing",
                 Misplaced::SecondEmptyDisk(_) => "other-disk",
             };
-            return Some(self.on_node(node, kind, self.state.advice_for_misplaced(node, why)));
+            return Some(self.on_node(
+                node,
+                kind,
+                self.state.members.advice_for_misplaced(&self.state.view, node, why),
+            ));
         }
         let advice = || {
             format!(
@@ -190,7 +208,10 @@ impl Reporter {
                 quoted(self.name(node))
             )
         };
-        self.state.waits_for_folder(node).then(|| self.on_node(node, "folder-waits", advice()))
+        self.state
+            .members
+            .waits_for_folder(&self.state.view, node)
+            .then(|| self.on_node(node, "folder-waits", advice()))
     }
 
     fn wrong_clock(&self, node: NodeId) -> Option<Blocker> {

@@ -34,7 +34,7 @@ impl Reporter {
         let stays = |id: &NodeId| view.nodes[id].membership == Membership::Member;
         let gap = match disks {
             _ if !disks.iter().any(stays) => None,
-            [_, _, ..] if state.count_staying_nodes(disks) < state.most_seats() => {
+            [_, _, ..] if state.view.count_staying_nodes(disks) < state.view.most_seats() => {
                 Some(Gap::TooFewNodes(hardest))
             }
             _ => state.departure_gaps(hardest).into_iter().next(),
@@ -42,7 +42,7 @@ impl Reporter {
         let first = match gap {
             None if self.would_stop_ranges(hardest).is_some() => "let the other evictions end",
             None => return format!("run `keyfall node evict {}`", quoted(name)),
-            Some(Gap::NeededAsSource(_)) if !state.is_up(hardest) => {
+            Some(Gap::NeededAsSource(_)) if !state.view.is_up(hardest) => {
                 return format!("run `{}`", abandon_command([name]));
             }
             Some(Gap::TooFewNodes(_)) if view.is_storage(hardest) => {

@@ -35,7 +35,7 @@ fn waiting(kind: &str, what: &str, cause: Blocker) -> Blocker {
 impl Reporter {
     pub(super) fn repair_problems(&self) -> Vec<Blocker> {
         // The storage nodes count as down, though most of them run and wait for control.
-        if self.state.is_gathering() {
+        if self.state.recovery.is_gathering() {
             return Vec::new();
         }
         let outages = Outages::of(&self.state, self);
@@ -58,7 +58,7 @@ impl Reporter {
         let overdue = outages.overdue();
         (outages.is_widespread() && !overdue.is_empty()).then_some(())?;
         let (sick, down): (Vec<_>, Vec<_>) =
-            overdue.into_iter().partition(|node| self.state.is_up(*node));
+            overdue.into_iter().partition(|node| self.state.view.is_up(*node));
         let mut advice = "Nothing is rebuilt unasked, since more storage nodes are down or sick \
                           than one zone and a third of the rest. Check the network, and start or \
                           mend them."
@@ -94,7 +94,7 @@ impl Reporter {
     /// Of the groups that lack a member for good.
     fn groups_without_target(&self, outages: &Outages) -> Option<Blocker> {
         let (state, overdue) = (&self.state, outages.overdue());
-        let staying = state.staying_storage().map(|(id, _)| id);
+        let staying = state.view.staying_storage().map(|(id, _)| id);
         let without_room = planner::without_room(state, &self.loads);
         let takers =
             staying.filter(|id| planner::can_fill(state, *id) && !without_room.contains(id));
@@ -128,7 +128,7 @@ impl Reporter {
     /// Each cause is given once, though a whole zone's nodes may wait for it.
     fn waiting_evictions(&self, outages: &Outages) -> Vec<Blocker> {
         let mut nodes = if outages.is_widespread() { BTreeSet::new() } else { outages.overdue() };
-        let leaving = self.state.nodes.iter().filter(|(_, record)| record.departure.is_some());
+        let leaving = self.state.members.iter().filter(|(_, record)| record.departure.is_some());
         nodes.extend(leaving.map(|(id, _)| *id));
         let names: BTreeSet<_> = nodes.iter().map(|node| self.name(*node)).collect();
         // Nodes that leave together name each other, though repair is about to part them.
@@ -159,7 +159,7 @@ impl Reporter {
     /// A node holds up all jobs alike, so it is named once. Other causes are a tenant's own.
     fn waiting_jobs(&self) -> Vec<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
-        let down = state.storage_members().filter(|(_, node)| !node.up);
+        let down = state.view.storage_members().filter(|(_, node)| !node.up);
         let for_nodes = down.filter_map(|(id, node)| {
             let jobs = state.jobs.iter().filter(|(_, job)| {
                 !job.has_report(id, node.incarnation) && !job.excused.contains_key(&id)
@@ -187,7 +187,7 @@ impl Reporter {
         let sweeps = self.live_loads().flat_map(|load| &load.sweeps);
         let stuck = sweeps.filter(|(_, sweep)| sweep.trouble.is_some() || !sweep.stuck.is_empty());
         let stuck: BTreeSet<_> = stuck.map(|(tenant, _)| *tenant).collect();
-        let sick = state.storage_members().filter(|(id, _)| view.condition(*id).sick);
+        let sick = state.view.storage_members().filter(|(id, _)| view.condition(*id).sick);
         let sick: BTreeMap<_, _> = sick.map(|(id, node)| (id, node.incarnation)).collect();
         let troubled = state.jobs.iter().filter(|(tenant, job)| match job.stage {
             Stage::Sweeping => {
@@ -201,7 +201,11 @@ impl Reporter {
             }
             Stage::Proven(_) => false,
         });
-        let uncertified = state.uncertified.iter().map(|serial| state.destructions[serial].tenant);
+        let uncertified = state
+            .evidence
+            .uncertified()
+            .iter()
+            .map(|serial| state.evidence.destructions()[serial].tenant);
         troubled.map(|(tenant, _)| *tenant).chain(uncertified).collect()
     }
 
@@ -214,12 +218,13 @@ impl Reporter {
         let zones_for = |code: Code| code.seats() / code.seats_per_zone();
         let zones_needed = groups.iter().map(|group| zones_for(group.code())).max();
         let ranges = state
-            .directory
+            .placement
+            .directory()
             .onward_from(&Position::default())
             .filter(|range| !planner::outlast_a_zone(state, &range.voters));
         let (groups, ranges) = (groups.len(), ranges.count());
         (groups + ranges > 0).then_some(())?;
-        let takers = state.staying_storage().filter(|(id, _)| planner::can_fill(state, *id));
+        let takers = state.view.staying_storage().filter(|(id, _)| planner::can_fill(state, *id));
         let zones: BTreeSet<_> = takers.map(|(_, node)| &node.zone).collect();
         let next = match zones.len() {
             zones if zones < Code::Copies.seats() => {

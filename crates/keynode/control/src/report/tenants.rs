@@ -22,14 +22,17 @@ type Reports = Vec<(NodeId, DiskReport)>;
 type Sweeps = Vec<(NodeId, Option<SweepProgress>)>;
 
 pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
-    let versions = state.tenants[&id].versions.iter();
+    let versions = state.keys.tenants()[&id].versions.iter();
     let infos = versions.map(|(version, record)| KeyInfo {
         version: *version,
         state: state.view.tenants[&id].key_state(*version).unwrap_or(KeyState::Active),
         fingerprint: record.fingerprint.to_string(),
         created_at: record.created_at,
         revoked_at: record.revoked.as_ref().map(|act| act.time),
-        destroy_at: record.destroy.as_ref().map(|order| state.earliest_destruction(order)),
+        destroy_at: record
+            .destroy
+            .as_ref()
+            .map(|order| state.keys.earliest_destruction(&state.view, &state.clock, order)),
         destroyed_at: record.destroyed_at,
         revoked_by: record.revoked.as_ref().map(|act| act.actor.clone()),
         bytes: None,
@@ -41,9 +44,12 @@ pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
 
 /// Oldest first.
 pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
-    let (restored_at, lost_at) = (state.restored_at(), state.key_uses_lost_at());
+    let (restored_at, lost_at) = (
+        state.recovery.restored_at(&state.clock),
+        state.members.key_uses_lost_at(&state.view, &state.clock, &state.recovery),
+    );
     let unknown_until = |access_key: &String, created_at: Timestamp| {
-        let used_at = state.key_uses.get(access_key).copied();
+        let used_at = state.access.last_use(access_key);
         // A known use stands for those of the next hour.
         let known_until = used_at.map_or(created_at, |at| at.plus(NOTE_KEY_USE_EVERY * 2));
         let restore = restored_at.filter(|at| used_at.unwrap_or(created_at) < *at);
@@ -52,14 +58,14 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
     let info = |(access_key, created_at): &(String, Timestamp)| AccessKeyInfo {
         access_key: access_key.clone(),
         rights: state.view.access_keys[access_key].rights.clone(),
-        last_used_at: state.key_uses.get(access_key).copied(),
+        last_used_at: state.access.last_use(access_key),
         uses_unknown_until: unknown_until(access_key, *created_at),
         successor: state.view.succession_of(access_key).and_then(|it| it.successor.clone()),
         ends_at: state.view.succession_of(access_key).map(|it| it.ends_at),
         created_at: *created_at,
         revision: state.view.revision,
     };
-    state.tenants[&id].access_keys.iter().map(info).collect()
+    state.access.keys_of(id).iter().map(info).collect()
 }
 
 /// Those that have not been revoked.
@@ -71,7 +77,7 @@ pub fn successors(state: &State, id: TenantId) -> impl Iterator<Item = Successor
 pub fn overlaps(state: &State, id: TenantId, now: Timestamp) -> impl Iterator<Item = Overlap> {
     rotated_keys(state, id, Some).filter(move |it| {
         state.view.access_keys.contains_key(&it.replaces)
-            && !state.has_access_key_expired(&it.replaces, now)
+            && !state.clock.has_access_key_expired(&state.view, &it.replaces, now)
     })
 }
 
@@ -85,7 +91,7 @@ fn rotated_keys<Key>(
     tenant.successions.iter().filter_map(move |(old, it)| {
         let successor = it.successor.as_ref().filter(|new| keys.contains_key(*new));
         let terms = keys.get(successor.unwrap_or(old))?.rights.terms.as_ref();
-        let last_used_at = state.key_uses.get(old).copied();
+        let last_used_at = state.access.last_use(old);
         Some(Successor {
             tenant: tenant.name.clone(),
             replaces: old.clone(),
@@ -101,36 +107,37 @@ fn rotated_keys<Key>(
 
 pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
     let tenant = &state.view.tenants[&id];
-    let due = state.due_versions(id, state.now);
+    let due = state.keys.due_versions(&state.view, &state.clock, id, state.clock.now());
     KeyChange {
         tenant: tenant.name.clone(),
         active_version: tenant.shown_active(),
         revoked_versions: tenant.revoked_versions().collect(),
         kept_versions: tenant.revoked_versions().filter(|version| !due.contains(version)).collect(),
         job: latest_job(state, id).map(|(job, _)| job),
-        attached: !state.tenants[&id].has_version_from(order),
-        tenant_id: state.lasting_name(id).map(|_| id),
+        attached: !state.keys.tenants()[&id].has_version_from(order),
+        tenant_id: state.keys.lasting_name(&state.view, id).map(|_| id),
         routine: tenant.has_routine_job(),
         needs_backup: tenant.is_held_for_backup()
-            && state.backup_maker() == Some(BackupMaker::Operator),
+            && state.backups.backup_maker(&state.view) == Some(BackupMaker::Operator),
     }
 }
 
 pub(super) fn latest_job(state: &State, id: TenantId) -> Option<(JobId, Timestamp)> {
     let open = state.jobs.get(&id).map(|job| (job.id, job.started_at));
-    open.or_else(|| state.last_destruction(id).map(|facts| (facts.job, facts.started_at)))
+    open.or_else(|| state.evidence.last_destruction(id).map(|facts| (facts.job, facts.started_at)))
 }
 
 fn newest_certificate(state: &State, id: TenantId) -> Option<u64> {
-    state.tenants[&id]
-        .destructions
+    state
+        .evidence
+        .serials_of(id)
         .iter()
-        .rfind(|serial| !state.uncertified.contains(*serial))
+        .rfind(|serial| !state.evidence.uncertified().contains(*serial))
         .copied()
 }
 
 fn phase(state: &State, id: TenantId) -> Phase {
-    match (state.jobs.get(&id).map(|job| job.stage), state.last_destruction(id)) {
+    match (state.jobs.get(&id).map(|job| job.stage), state.evidence.last_destruction(id)) {
         (Some(Stage::Sweeping), _) => Phase::Sweeping,
         (Some(Stage::Proven(_)), _) if state.is_safe(Without::RevokedKeys(id)) => Phase::Proven,
         (Some(_), _) => Phase::Verifying,
@@ -157,9 +164,9 @@ fn mean_rate(report: &DiskReport, started_at: Timestamp) -> u64 {
 impl Reporter {
     pub fn tenants(&self) -> Vec<TenantSummary> {
         let left = self.work_left();
-        let members = count(self.state.storage_members());
+        let members = count(self.state.view.storage_members());
         let gone: Vec<_> =
-            self.state.nodes.keys().filter(|node| self.state.view.is_evicted(**node)).collect();
+            self.state.members.keys().filter(|node| self.state.view.is_evicted(**node)).collect();
         // A node reports only so many sweeps. Counting saves a walk over all nodes for each job.
         let nodes_unknown = |id: &TenantId| {
             let Some(job) = self.state.jobs.get(id) else { return 0 };
@@ -185,7 +192,8 @@ impl Reporter {
             }
         };
         self.state
-            .tenant_names
+            .keys
+            .tenant_names()
             .iter()
             .filter(|(_, id)| !self.state.is_deleted(**id))
             .map(summary)
@@ -201,7 +209,7 @@ impl Reporter {
         reports.retain(|(node, _)| !state.jobs.contains_key(&id) || !state.view.is_evicted(*node));
         let mut nodes =
             self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.pace());
-        let ended = state.last_destruction(id).filter(|_| !state.jobs.contains_key(&id));
+        let ended = state.evidence.last_destruction(id).filter(|_| !state.jobs.contains_key(&id));
         if ended.is_some_and(|facts| facts.summed.is_some()) {
             // Each figure is of a whole node.
             nodes
@@ -220,20 +228,21 @@ impl Reporter {
         let never_ends = phase == Phase::Sweeping
             && (tenant.steering.paused
                 || tenant.is_held_for_backup()
-                    && state.backup_maker() == Some(BackupMaker::Operator));
+                    && state.backups.backup_maker(&state.view) == Some(BackupMaker::Operator));
         // A new leader has yet to hear what the nodes have done.
         let lacks_nodes = nodes.iter().any(|node| node.unknown);
-        let timeline = job.filter(|_| lacks_nodes).and_then(|job| state.timeline(id, job));
+        let timeline =
+            job.filter(|_| lacks_nodes).and_then(|job| state.timelines.timeline(id, job));
         let least_done: u64 = timeline.iter().flat_map(|it| &it.samples).map(|it| it.bytes).sum();
         TenantStatus {
             tenant: name_to_ask_by(state, id),
-            lasting_name: state.lasting_name(id),
+            lasting_name: state.keys.lasting_name(&state.view, id),
             phase,
             job,
             active_version: tenant.shown_active(),
             revoked_versions: tenant.revoked_versions().collect(),
             steering: tenant.steering,
-            rotate_every_s: state.tenants[&id].rotate_every_s,
+            rotate_every_s: state.keys.tenants()[&id].rotate_every_s,
             started_at,
             deadline: tenant.job.map(|job| job.deadline),
             routine: tenant.has_routine_job(),
@@ -306,12 +315,16 @@ impl Reporter {
     /// The nodes that have reported a clean disk, and those that have not.
     fn disks(&self, id: TenantId) -> (Reports, Sweeps) {
         let Some(job) = self.state.jobs.get(&id) else {
-            let reports = self.state.last_destruction(id).map(|facts| facts.reports.clone());
+            let reports =
+                self.state.evidence.last_destruction(id).map(|facts| facts.reports.clone());
             return (reports.unwrap_or_default(), Vec::new());
         };
         let progress = |node| (node, self.progress(node, id).cloned());
         let reports = job.reports.iter().map(|(node, report)| (*node, *report));
-        (reports.collect(), self.state.unreported(job).map(progress).collect())
+        (
+            reports.collect(),
+            self.state.jobs.unreported(&self.state.view, job).map(progress).collect(),
+        )
     }
 
     fn node_sweeps(

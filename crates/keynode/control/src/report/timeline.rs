@@ -7,15 +7,17 @@ use crate::sampler::Sampler;
 use crate::state::{Stage, State, Timeline};
 
 pub fn timeline(state: &State, sampler: &Sampler, tenant: TenantId, now: Timestamp) -> JobTimeline {
-    let (job, from, until) = match (state.jobs.get(&tenant), state.last_destruction(tenant)) {
-        (Some(job), _) => match job.stage {
-            Stage::Proven(proof) => (job.id, job.started_at, proof.verified_at),
-            _ => (job.id, job.started_at, now),
-        },
-        (None, Some(facts)) => (facts.job, facts.started_at, facts.proof.verified_at),
-        (None, None) => return JobTimeline::default(),
-    };
-    let mut timeline = state.timeline(tenant, job).cloned().unwrap_or_else(|| Timeline::new(job));
+    let (job, from, until) =
+        match (state.jobs.get(&tenant), state.evidence.last_destruction(tenant)) {
+            (Some(job), _) => match job.stage {
+                Stage::Proven(proof) => (job.id, job.started_at, proof.verified_at),
+                _ => (job.id, job.started_at, now),
+            },
+            (None, Some(facts)) => (facts.job, facts.started_at, facts.proof.verified_at),
+            (None, None) => return JobTimeline::default(),
+        };
+    let mut timeline =
+        state.timelines.timeline(tenant, job).cloned().unwrap_or_else(|| Timeline::new(job));
     sampler.newest(state, tenant, job).into_iter().for_each(|sample| timeline.add(sample));
     let Timeline { samples, worst_read, worst_write, over_target_ms, .. } = timeline;
     let measured_ms: u64 = samples.iter().map(|sample| sample.measured_ms).sum();

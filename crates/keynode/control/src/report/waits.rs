@@ -24,7 +24,7 @@ impl Reporter {
 
     /// What the node says that it cannot do.
     pub(super) fn own_trouble(&self, node: NodeId) -> Option<Blocker> {
-        let standing = self.state.nodes[&node].standing.as_ref();
+        let standing = self.state.members[&node].standing.as_ref();
         let standing = standing.filter(|standing| !standing.troubles.is_empty())?;
         let causes = Vec::from_iter(standing.troubles.iter().map(|(work, cause)| {
             self.quote_node(cause, &format!("It reports the trouble `{}`", work.name()))
@@ -48,7 +48,7 @@ impl Reporter {
 
     fn unfit(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Blocker> {
         let nodes = BTreeSet::from_iter(nodes).into_iter();
-        let known = nodes.filter(|node| self.state.nodes.contains_key(node));
+        let known = nodes.filter(|node| self.state.members.contains_key(node));
         let why = |node| {
             if self.seems_down(node) { Some(self.node_down(node)) } else { self.trouble(node) }
         };
@@ -56,7 +56,7 @@ impl Reporter {
     }
 
     fn fill_failure(&self, node: NodeId) -> Option<Blocker> {
-        let cause = self.state.nodes[&node].standing.as_ref()?.fill_failure.as_ref()?;
+        let cause = self.state.members[&node].standing.as_ref()?.fill_failure.as_ref()?;
         let cause = self.quote_node(cause, "a group");
         let advice = format!("It cannot fetch {cause}. Mend that; the cluster goes on trying.");
         Some(self.on_node(node, "fill-failing", advice))
@@ -65,7 +65,7 @@ impl Reporter {
     /// For the groups that `node` is filling or giving up.
     pub(super) fn group_waits(&self, node: NodeId) -> Vec<Blocker> {
         let (mut fillers, mut sources) = (BTreeSet::new(), BTreeSet::new());
-        for (_, group) in self.state.groups_kept_on(node) {
+        for (_, group) in self.state.view.groups_kept_on(node) {
             let step = group.moving.filter(|step| [step.from, step.to].contains(&node));
             let refills = group.has_member(node) && group.witnesses().all(|other| other != node);
             if step.is_some() || refills {
@@ -91,10 +91,14 @@ impl Reporter {
     /// A leaving node has groups, but none of them moves.
     fn unplanned(&self, node: NodeId) -> Vec<Blocker> {
         let mut blockers = self.explain_gaps(&self.state.departure_gaps(node));
-        let held = self.state.held_for_backup().filter(|_| planner::can_wait(&self.state, node));
+        let held = self
+            .state
+            .jobs
+            .held_for_backup(&self.state.view)
+            .filter(|_| planner::can_wait(&self.state, node));
         blockers.extend(held.map(|tenant| self.backup_wait(tenant)));
         if blockers.is_empty() {
-            let staying = || self.state.staying_storage().map(|(id, _)| id);
+            let staying = || self.state.view.staying_storage().map(|(id, _)| id);
             blockers = self.unfit(staying());
             let without_room = planner::without_room(&self.state, &self.loads);
             let advice = "It has no space for another group. Delete objects, or add a node: \
@@ -110,9 +114,9 @@ impl Reporter {
 
     /// A range changes its voters only while most of them can vote, and another node has space.
     pub(super) fn range_waits(&self, node: NodeId) -> Vec<Blocker> {
-        let ranges = self.state.directory.onward_from(&Default::default());
+        let ranges = self.state.placement.directory().onward_from(&Default::default());
         let ranges: Vec<_> = ranges.filter(|range| range.voters.contains(&node)).collect();
-        let staying = || self.state.staying_nodes().map(|(id, _)| id);
+        let staying = || self.state.view.staying_nodes().map(|(id, _)| id);
         let wanted = planner::voters_wanted(&self.state);
         let leaves =
             self.state.view.nodes.get(&node).is_some_and(|it| it.membership != Membership::Member);
@@ -132,8 +136,13 @@ impl Reporter {
 
     /// Empty unless a job is between its two proofs, or a destruction has had no certificate for long.
     pub(super) fn certificate_waits(&self, tenant: TenantId) -> Vec<Blocker> {
-        if let Some(job) = self.state.jobs.get(&tenant).filter(|it| self.state.awaits_survey(it)) {
-            let advice = if self.state.awaits_fence(job) {
+        if let Some(job) = self
+            .state
+            .jobs
+            .get(&tenant)
+            .filter(|it| self.state.jobs.awaits_survey(&self.state.view, it))
+        {
+            let advice = if self.state.jobs.awaits_fence(&self.state.view, job) {
                 "The disks are clean. The catalog is asked once every node has stored the fence or \
                  lost its lease, which takes a lease at most."
             } else {
@@ -141,10 +150,12 @@ impl Reporter {
             };
             return vec![Blocker::new("surveying", advice)];
         }
-        let serials = self.state.tenants[&tenant].destructions.iter();
-        let mut waiting = serials.filter(|serial| self.state.uncertified.contains(*serial));
-        let is_late =
-            |serial: &u64| self.now.since(self.state.destructions[serial].destroyed_at) >= STALL;
+        let serials = self.state.evidence.serials_of(tenant).iter();
+        let mut waiting =
+            serials.filter(|serial| self.state.evidence.uncertified().contains(*serial));
+        let is_late = |serial: &u64| {
+            self.now.since(self.state.evidence.destructions()[serial].destroyed_at) >= STALL
+        };
         if !waiting.any(is_late) {
             return Vec::new();
         }
@@ -156,26 +167,26 @@ impl Reporter {
     }
 
     pub(super) fn has_stalled(&self, survey: &SurveyRecord) -> bool {
-        self.state.uptime - survey.advanced_at >= STALL
+        self.state.clock.uptime() - survey.advanced_at >= STALL
     }
 
     /// Empty while the survey gets on.
     pub(super) fn survey_waits(&self, survey: SurveyId) -> Vec<Blocker> {
         let survey = &self.state.surveys[&survey];
-        let ranges = self.state.directory.onward_from(&survey.span().start);
+        let ranges = self.state.placement.directory().onward_from(&survey.span().start);
         let ranges = ranges.map_while(|range| Some((range, range.span.intersect(survey.span())?)));
         let silent = ranges.filter(|(_, span)| !survey.has_heard_of(&span.start));
         let nodes: BTreeSet<_> = silent.flat_map(|(range, _)| voters(range)).collect();
         if !self.has_stalled(survey) || nodes.is_empty() {
             return Vec::new();
         }
-        let unfit = self.unfit(self.state.storage_members().map(|(id, _)| id));
+        let unfit = self.unfit(self.state.view.storage_members().map(|(id, _)| id));
         if !unfit.is_empty() {
             return unfit;
         }
         let advice = "It has a range that has not answered for half a minute. A large range may \
                       take longer; if it lasts, read this node's log and check its links.";
-        let known = nodes.into_iter().filter(|node| self.state.nodes.contains_key(node));
+        let known = nodes.into_iter().filter(|node| self.state.members.contains_key(node));
         known.map(|node| self.on_node(node, "range-silent", advice)).collect()
     }
 }

@@ -1,10 +1,16 @@
 //! What control's log holds. Add variants only at the end: the log outlives a release.
 
+use std::collections::BTreeMap;
+
 use keyfall_proto::audit::{ChainHead, OperatorAction};
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{GroupFilled, SurveyFinding};
+use keyfall_proto::keys::{KeyHolder, KnownKeys};
 use keyfall_proto::lease::{ClusterId, Register, Registered, Renewal, StopCleanly, TokenUse};
-use keyfall_proto::operator::{Administer, Destruction, NodeChange, Order, Steer, TenantChange};
+use keyfall_proto::operator::{
+    Administer, ArchiveAudit, Destruction, NodeChange, Order, RecordBackup, Steer, TenantChange,
+    VoterList,
+};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{Code, Move, Rights};
 use keyfall_types::{
@@ -12,6 +18,11 @@ use keyfall_types::{
     TenantId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
+
+use super::{
+    BackupPiece, DeletionStep, Excuses, JobSample, MemoryPiece, NextPairing, Notice, RaiseFormat,
+    Rotation,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -98,18 +109,18 @@ pub enum Command {
     Recorded(u64),
 
     /// In place of `Found`.
-    Restore(super::BackupPiece),
+    Restore(BackupPiece),
 
     /// Has the bytes of version 1, as the last such command. Only nodes that know it get to see it.
-    RaiseFormat(super::RaiseFormat),
+    RaiseFormat(RaiseFormat),
     #[serde(with = "keyfall_types::only_v2")]
     Administer(Administer),
     #[serde(with = "keyfall_types::only_v2")]
-    Keys(super::KeyCommand),
+    Keys(KeyCommand),
     #[serde(with = "keyfall_types::only_v2")]
-    DeleteTenant(super::DeletionStep),
+    DeleteTenant(DeletionStep),
     #[serde(with = "keyfall_types::only_v4")]
-    Recall(super::MemoryPiece),
+    Recall(MemoryPiece),
     /// Starts the job's early survey, unless one has begun after that revision.
     #[serde(with = "keyfall_types::only_v4")]
     SurveyEarly((TenantId, Revision)),
@@ -127,9 +138,9 @@ pub enum Command {
     #[serde(with = "keyfall_types::only_v5")]
     KeysUsed(Vec<String>),
     #[serde(with = "keyfall_types::only_v5")]
-    Samples(Vec<super::JobSample>),
+    Samples(Vec<JobSample>),
     #[serde(with = "keyfall_types::only_v5")]
-    Notices(Vec<super::Notice>),
+    Notices(Vec<Notice>),
     /// An order without `again` meant these tenants, and has left out those that had an open job.
     #[serde(with = "keyfall_types::only_v6")]
     RefuseReprotection((Order, Vec<TenantId>)),
@@ -150,7 +161,7 @@ pub enum Command {
     #[serde(with = "keyfall_types::only_v7")]
     ChangeTenants((Order, Vec<TenantId>, TenantChange)),
     #[serde(with = "keyfall_types::only_v7")]
-    RotateAccessKeys(super::Rotation),
+    RotateAccessKeys(Rotation),
     /// Revokes those of these access keys whose overlap has ended.
     #[serde(with = "keyfall_types::only_v7")]
     EndOverlaps(Vec<String>),
@@ -172,8 +183,8 @@ macro_rules! order_of {
             | Command::Destroy { order, .. }
             | Command::ChangeNode { order, .. }
             | Command::ChangeTenants((order, ..))
-            | Command::RotateAccessKeys(super::Rotation { order, .. })
-            | Command::DeleteTenant(super::DeletionStep::Begin(order, _))
+            | Command::RotateAccessKeys(Rotation { order, .. })
+            | Command::DeleteTenant(DeletionStep::Begin(order, _))
             | Command::Administer(Administer { order, .. }) => Some(order),
             _ => None,
         }
@@ -188,7 +199,7 @@ impl Command {
     /// Also of an order that comes with its new keys.
     pub(crate) fn order_id(&self) -> Option<u64> {
         match self {
-            Self::Keys(super::KeyCommand::WithNewKeys(_, command)) => command.order_id(),
+            Self::Keys(KeyCommand::WithNewKeys(_, command)) => command.order_id(),
             _ => self.order().map(|order| order.id),
         }
     }
@@ -203,7 +214,7 @@ impl Command {
             Self::AddAccessKey { tenant, .. }
             | Self::RevokeAccessKey { tenant, .. }
             | Self::Destroy { tenant, .. }
-            | Self::DeleteTenant(super::DeletionStep::Begin(_, tenant)) => vec![*tenant],
+            | Self::DeleteTenant(DeletionStep::Begin(_, tenant)) => vec![*tenant],
             Self::ChangeKeys { tenants, .. } => tenants.iter().map(|(id, _)| *id).collect(),
             Self::ScheduleRotation { tenants, .. } | Self::Steer { tenants, .. } => tenants.clone(),
             Self::ChangeTenants((_, tenants, _)) => tenants.clone(),
@@ -262,7 +273,7 @@ pub enum Step {
     #[serde(with = "keyfall_types::only_v2")]
     SetBehind(std::collections::BTreeSet<NodeId>),
     #[serde(with = "keyfall_types::only_v3")]
-    Pair(super::NextPairing),
+    Pair(NextPairing),
     /// The nodes that would finish them well before the others.
     #[serde(with = "keyfall_types::only_v3")]
     SetAhead(std::collections::BTreeSet<NodeId>),
@@ -285,7 +296,7 @@ pub enum Step {
     ReleaseDeputy((GroupId, GroupEpoch, NodeId)),
     /// Begins the job's survey with deputies in place of these disks, which need not have reported.
     #[serde(with = "keyfall_types::only_v7")]
-    SurveyWithout((TenantId, super::Excuses)),
+    SurveyWithout((TenantId, Excuses)),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -309,5 +320,45 @@ impl Outcome {
             *revision = now;
         }
         self
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum KeyCommand {
+    /// The command's new keys were spread to these disks.
+    WithNewKeys(Vec<KeyHolder>, Box<Command>),
+    AddClusterKey((TenantId, KeyVersion), Fingerprint),
+    KnownKeys(NodeId, Start, BTreeMap<TenantId, KnownKeys>),
+    Backup(RecordBackup),
+    ArchiveAudit(ArchiveAudit),
+    #[serde(with = "keyfall_types::only_v4")]
+    ListVoters(VoterList),
+    #[serde(with = "keyfall_types::only_v4")]
+    OtherKeysFolder(NodeId),
+    /// Comes before `KnownKeys` if one command cannot hold all, so the node is not yet heard.
+    #[serde(with = "keyfall_types::only_v6")]
+    SomeKnownKeys((NodeId, Start, BTreeMap<TenantId, KnownKeys>)),
+}
+
+impl KeyCommand {
+    /// A node's report, in commands that the log can hold. Before format 6 it cannot be cut up.
+    pub fn for_known_keys(
+        node: NodeId,
+        start: Start,
+        known: BTreeMap<TenantId, KnownKeys>,
+        format: keyfall_types::FormatVersion,
+    ) -> Vec<Self> {
+        const PIECE_BYTES: usize = 1 << 20;
+        let most =
+            if format >= keyfall_types::FormatVersion::V6 { PIECE_BYTES } else { usize::MAX };
+        let (mut left, mut commands) = (known.into_iter().peekable(), Vec::new());
+        loop {
+            let piece = keyfall_types::until_bytes(&mut left, most).collect();
+            if left.peek().is_none() {
+                commands.push(Self::KnownKeys(node, start, piece));
+                return commands;
+            }
+            commands.push(Self::SomeKnownKeys((node, start, piece)));
+        }
     }
 }

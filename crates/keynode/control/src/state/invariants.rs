@@ -11,9 +11,9 @@ use super::{DepartureStage, Stage, State, SurveyPurpose};
 impl State {
     pub(super) fn assert_invariants(&self) {
         let view = &self.view;
-        assert!(view.nodes.keys().eq(self.nodes.keys()));
+        assert!(view.nodes.keys().eq(self.members.keys()));
         for (id, node) in &view.nodes {
-            let record = &self.nodes[id];
+            let record = &self.members[id];
             let is_leaving = node.membership == Membership::Leaving;
             assert_eq!(record.departure.is_some(), is_leaving, "node {id}");
             assert!(is_leaving || !view.condition(*id).barred, "node {id}");
@@ -39,21 +39,21 @@ impl State {
         }
         for job in self.jobs.values() {
             assert!(job.excused.is_empty() || job.stage != Stage::Sweeping);
-            assert!(job.excused.keys().all(|id| !self.is_up(*id) || view.is_evicted(*id)));
+            assert!(job.excused.keys().all(|id| !self.view.is_up(*id) || view.is_evicted(*id)));
             let mut reports = job.reports.iter();
             assert!(reports.all(|(id, report)| report.incarnation == view.nodes[id].incarnation));
         }
         assert!(view.surveys.keys().eq(self.surveys.keys()));
-        for (id, survey) in &self.surveys {
+        for (id, survey) in self.surveys.iter() {
             let is_awaited = match survey.purpose {
                 SurveyPurpose::Destruction(tenant) => {
                     self.jobs[&tenant].stage == Stage::Verifying(*id)
                 }
                 SurveyPurpose::Departure(node) => {
-                    let stage = self.nodes[&node].departure.as_ref().map(|leaving| leaving.stage);
+                    let stage = self.members[&node].departure.as_ref().map(|leaving| leaving.stage);
                     stage == Some(DepartureStage::Verifying(*id))
                 }
-                SurveyPurpose::Doubt(()) => self.doubt == Some(*id),
+                SurveyPurpose::Doubt(()) => self.surveys.doubt() == Some(*id),
                 SurveyPurpose::Early(tenant) => {
                     let job = &self.jobs[&tenant];
                     job.stage == Stage::Sweeping && job.early_survey.is_some_and(|it| it.0 == *id)

@@ -97,13 +97,13 @@ impl State {
         match without {
             Without::AnyDisk => {
                 let members = self.view.nodes.keys().filter(|id| !self.view.is_evicted(**id));
-                gaps.extend(members.filter(|id| !self.is_up(**id)).map(|id| Gap::Down(*id)));
+                gaps.extend(members.filter(|id| !self.view.is_up(**id)).map(|id| Gap::Down(*id)));
                 gaps.extend(self.chunk_gaps().chain(self.range_gaps()));
                 let lacks_log =
-                    |id: &NodeId| self.nodes[id].standing.as_ref().is_some_and(|it| it.lacks_log);
-                let holders = self.staying_storage().map(|(id, _)| id);
+                    |id: &NodeId| self.members[id].standing.as_ref().is_some_and(|it| it.lacks_log);
+                let holders = self.view.staying_storage().map(|(id, _)| id);
                 gaps.extend(holders.filter(lacks_log).map(Gap::LogToFetch));
-                let newest_key = self.newest_key_revision();
+                let newest_key = self.keys.newest_key_revision();
                 gaps.extend(self.view.key_voters().flat_map(|id| self.voter_gaps(id, newest_key)));
             }
             Without::Member(id) => match self.view.nodes[&id].kind {
@@ -116,19 +116,21 @@ impl State {
                 NodeKind::KeyLearner => {}
             },
             Without::Disk(id) => {
-                match self.nodes[&id].departure.as_ref().map(|leaving| leaving.stage) {
+                match self.members[&id].departure.as_ref().map(|leaving| leaving.stage) {
                     Some(DepartureStage::Verified) => {}
                     Some(DepartureStage::Verifying(id)) => _ = gaps.insert(Gap::Unverified(id)),
                     _ => _ = gaps.insert(Gap::GroupsToMove(id)),
                 }
-                gaps.extend((self.directory.ranges_on(id) > 0).then_some(Gap::RangesToMove(id)));
-                gaps.extend(self.handing_log_over(id).map(Gap::LogToHandOver));
+                gaps.extend(
+                    (self.placement.directory().ranges_on(id) > 0).then_some(Gap::RangesToMove(id)),
+                );
+                gaps.extend(self.members.handing_log_over(&self.view, id).map(Gap::LogToHandOver));
             }
             Without::RevokedKeys(tenant) => {
                 let Some(job) = self.jobs.get(&tenant) else { return Vec::new() };
-                gaps.extend(self.unreported(job).map(Gap::DiskUnreported));
+                gaps.extend(self.jobs.unreported(&self.view, job).map(Gap::DiskUnreported));
                 // The command that ends an excuse may also complete the proof.
-                if !self.are_valid(&job.excused) {
+                if !self.jobs.are_valid(&self.view, &self.recovery, &self.members, &job.excused) {
                     gaps.extend(job.excused.keys().copied().map(Gap::DiskUnreported));
                 }
                 if let Stage::Verifying(survey) = job.stage {
@@ -136,7 +138,11 @@ impl State {
                 }
                 gaps.extend(self.new_key_gaps(tenant));
                 // It may know of a cancellation, or of a node that the certificate must name.
-                gaps.extend(self.unheard_since_gap().map(Gap::DiskUnreported));
+                gaps.extend(
+                    self.recovery
+                        .unheard_since_gap(&self.view, &self.members)
+                        .map(Gap::DiskUnreported),
+                );
             }
         }
         gaps.into_iter().collect()
@@ -164,12 +170,12 @@ impl State {
             let unfilled = group.members.iter().filter(|m| !m.filled).map(|m| m.node);
             unfilled.chain(group.moving.iter().flat_map(|step| [step.from, step.to]))
         });
-        let short = self.storage_members().map(|(id, _)| id).filter(|id| {
-            self.nodes[id].standing.as_ref().map_or(self.asks_for_standing(), |standing| {
+        let short = self.view.storage_members().map(|(id, _)| id).filter(|id| {
+            self.members[id].standing.as_ref().map_or(self.asks_for_standing(), |standing| {
                 standing.groups_uncompared > 0 || !standing.copies_missing.is_empty()
             })
         });
-        let doubted = self.doubt.into_iter().flat_map(|survey| {
+        let doubted = self.surveys.doubt().into_iter().flat_map(|survey| {
             let groups = self.view.surveys[&survey].groups.iter().flatten();
             let groups = groups.flat_map(|id| self.view.groups_overlapping(*id));
             let nodes = groups.flat_map(|(_, group)| group.nodes());
@@ -179,7 +185,7 @@ impl State {
     }
 
     fn range_gaps(&self) -> impl Iterator<Item = Gap> {
-        let ranges = self.directory.onward_from(&Position::default());
+        let ranges = self.placement.directory().onward_from(&Position::default());
         let wanted = planner::voters_wanted(self);
         let absent = ranges.flat_map(move |range| {
             // A range that is short of voters needs all of those that it has.
@@ -187,10 +193,11 @@ impl State {
             let voters = range.voters.iter().copied();
             voters.filter(move |id| is_short || !self.votes_with_present_disk(*id, range))
         });
-        let waiting = self.storage_members().map(|(id, _)| id).filter(|id| self.cannot_vote(*id));
+        let waiting =
+            self.view.storage_members().map(|(id, _)| id).filter(|id| self.cannot_vote(*id));
         // A voter with no space falls behind, and its ranges then need both of their other voters.
-        let full = self.storage_members().map(|(id, _)| id).filter(|id| {
-            let standing = self.nodes[id].standing.as_ref();
+        let full = self.view.storage_members().map(|(id, _)| id).filter(|id| {
+            let standing = self.members[id].standing.as_ref();
             standing.is_some_and(|it| it.troubles.contains_key(&Work::CatalogSpace))
         });
         absent
@@ -200,12 +207,12 @@ impl State {
     }
 
     fn cannot_vote(&self, id: NodeId) -> bool {
-        let standing = self.nodes[&id].standing.as_ref();
+        let standing = self.members[&id].standing.as_ref();
         standing.map_or(self.asks_for_standing(), |standing| standing.replicas_waiting)
     }
 
     fn votes_with_present_disk(&self, id: NodeId, range: &RangeDescriptor) -> bool {
-        let (Some(node), Some(record)) = (self.view.nodes.get(&id), self.nodes.get(&id)) else {
+        let (Some(node), Some(record)) = (self.view.nodes.get(&id), self.members.get(&id)) else {
             return false;
         };
         match range.voters.iter().zip(&range.incarnations).find(|(voter, _)| **voter == id) {
@@ -222,8 +229,9 @@ impl State {
 
     /// What a voter lacks of the keys, its vote, and the entries that the others which are up can give it.
     fn voter_gaps(&self, id: NodeId, newest_key: Revision) -> impl Iterator<Item = Gap> + use<> {
-        let report = &self.nodes[&id].keys;
-        let mut others = self.view.key_voters().filter(|other| *other != id && self.is_up(*other));
+        let report = &self.members[&id].keys;
+        let mut others =
+            self.view.key_voters().filter(|other| *other != id && self.view.is_up(*other));
         let is_behind = self.asks_for_standing()
             && others.any(|other| !report.audit_level_with.contains(&other));
         let keys = (!self.holds_all_but_lost_keys(id, newest_key)).then_some(Gap::KeyNotHeld(id));
@@ -234,13 +242,13 @@ impl State {
     /// Whether the voter has every key but those that all others have looked for in vain too. To wait
     /// for those would not bring them back, and would put every other tenant at risk (rule 5).
     pub fn holds_all_but_lost_keys(&self, id: NodeId, newest_key: Revision) -> bool {
-        let report = &self.nodes[&id].keys;
+        let report = &self.members[&id].keys;
         let is_lost = |tenant: TenantId, version: KeyVersion| {
             let mut voters = self.view.key_voters().filter(|id| !self.view.is_abandoned(*id));
             // One that has never started under this control has been given no key.
             voters.all(|voter| {
                 self.view.nodes[&voter].start == Start(0)
-                    || self.nodes[&voter].keys.lacks(tenant, version)
+                    || self.members[&voter].keys.lacks(tenant, version)
             })
         };
         let gaps = report.gaps.as_ref().filter(|gaps| gaps.revision >= newest_key);
@@ -254,18 +262,18 @@ impl State {
 
     /// A key node that has left may have the last file of a key that the voters have lost.
     pub fn may_erase_keys(&self, id: NodeId) -> bool {
-        let newest_key = self.newest_key_revision();
+        let newest_key = self.keys.newest_key_revision();
         let (holding, lacking): (Vec<_>, Vec<_>) =
-            self.view.key_voters().partition(|id| self.nodes[id].keys.holds_all(newest_key));
+            self.view.key_voters().partition(|id| self.members[id].keys.holds_all(newest_key));
         holding.len() > lacking.len()
             && self.is_safe(Without::Member(id))
-            && !self.may_have_forgotten_keys()
+            && !self.recovery.may_have_forgotten_keys(&self.view, &self.members)
     }
 
     /// Most of the remaining voters must be up and lack nothing (rule 5).
     fn remaining_voter_gaps(&self, id: NodeId) -> Vec<Gap> {
-        let newest_key = self.newest_key_revision();
-        let gap_of = |voter| match self.is_up(voter) {
+        let newest_key = self.keys.newest_key_revision();
+        let gap_of = |voter| match self.view.is_up(voter) {
             true => self.voter_gaps(voter, newest_key).next(),
             false => Some(Gap::Down(voter)),
         };
@@ -281,10 +289,10 @@ impl State {
     /// The keys that the tenant's data is now under must be on a majority of voters, and on every
     /// one that is fit (rule 5).
     pub(super) fn new_key_gaps(&self, tenant: TenantId) -> impl Iterator<Item = Gap> {
-        let made = self.tenants[&tenant].active().created_revision;
+        let made = self.keys.tenants()[&tenant].active().created_revision;
         let holds = |voter: &NodeId| {
             let mut keys = self.view.tenants[&tenant].live_keys.iter();
-            keys.all(|(v, key)| key.revoked || self.nodes[voter].keys.holds(tenant, *v, made))
+            keys.all(|(v, key)| key.revoked || self.members[voter].keys.holds(tenant, *v, made))
         };
         let (holding, lacking): (Vec<_>, Vec<_>) = self.view.key_voters().partition(holds);
         let on_majority = holding.len() > lacking.len();
@@ -296,15 +304,15 @@ impl State {
     /// Members that are down or sick are about to be evicted, so a drain must not count on them.
     /// An eviction may, since it cannot wait: it also takes the node's keys away.
     pub fn drain_gaps(&self, disks: &[NodeId]) -> Vec<Gap> {
-        let staying = self.staying_storage().map(|(id, _)| id);
+        let staying = self.view.staying_storage().map(|(id, _)| id);
         let (mut leaving, unfit): (Vec<_>, Vec<_>) = staying.partition(|id| self.view.is_fit(*id));
-        leaving.retain(|id| disks.contains(id) && !self.may_have_retired(*id));
-        let is_judged = self.format() >= FormatVersion::V6 && !self.awaits_confirmation();
+        leaving.retain(|id| disks.contains(id) && !self.recovery.may_have_retired(&self.view, *id));
+        let is_judged = self.format() >= FormatVersion::V6 && !self.recovery.awaits_confirmation();
         if !is_judged || leaving.is_empty() || unfit.is_empty() {
             return Vec::new();
         }
-        let left = self.count_staying_nodes(&[&unfit[..], &leaving].concat());
-        let gap = if left < self.count_staying_nodes(&unfit).min(self.most_seats()) {
+        let left = self.view.count_staying_nodes(&[&unfit[..], &leaving].concat());
+        let gap = if left < self.view.count_staying_nodes(&unfit).min(self.view.most_seats()) {
             Gap::TooFewNodes(leaving[0])
         } else if planner::crowds_zones_without(self, &unfit, &leaving) {
             Gap::TooFewZones(leaving[0])
@@ -316,10 +324,10 @@ impl State {
 
     fn rebuild_gaps(&self, id: NodeId) -> Vec<Gap> {
         // The backup's groups may be long out of date. The node still leaves only after a survey.
-        if self.awaits_confirmation() || self.may_have_retired(id) {
+        if self.recovery.awaits_confirmation() || self.recovery.may_have_retired(&self.view, id) {
             return Vec::new();
         }
-        if self.count_staying_nodes(&[id]) < self.most_seats() {
+        if self.view.count_staying_nodes(&[id]) < self.view.most_seats() {
             return vec![Gap::TooFewNodes(id)];
         }
         // The copies of a node that is unfit are lost to its zone already.
@@ -330,7 +338,7 @@ impl State {
             return vec![Gap::TooFewZones(id)];
         }
         let mut gaps = Vec::new();
-        for (_, group) in self.groups_kept_on(id).filter(|(_, group)| group.has_member(id)) {
+        for (_, group) in self.view.groups_kept_on(id).filter(|(_, group)| group.has_member(id)) {
             let ready: Vec<_> = self.view.witnesses_up(group).collect();
             if ready.len() < group.code().majority() {
                 let missing = group.nodes().filter(|node| *node != id && !ready.contains(node));

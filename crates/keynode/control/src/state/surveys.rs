@@ -1,6 +1,8 @@
-//! Collecting what the catalog's ranges find.
+//! The running surveys, and what the catalog's ranges have found for each.
 
 use std::collections::BTreeSet;
+use std::mem::take;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,13 +10,54 @@ use imbl::OrdMap;
 use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::ListPart;
-use keyfall_proto::view::{Code, Survey};
+use keyfall_proto::view::{ClusterView, Code, Survey};
 use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId, SurveyId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::Clock;
+use super::context::Context;
+use super::stored::Stored;
 
 const MAX_LACKING_PER_RANGE: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Surveys {
+    /// One for each entry of `view.surveys`.
+    running: OrdMap<SurveyId, SurveyRecord>,
+    last_survey: u64,
+    /// The survey of the groups whose fill may have left a chunk behind.
+    doubt: Option<SurveyId>,
+}
+
+/// Anyone may read the table. Only this module can change it.
+impl Deref for Surveys {
+    type Target = OrdMap<SurveyId, SurveyRecord>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.running
+    }
+}
+
+impl Surveys {
+    pub(super) fn load(stored: &mut Stored) -> Self {
+        Self {
+            running: take(&mut stored.surveys),
+            last_survey: take(&mut stored.last_survey),
+            doubt: take(&mut stored.doubt),
+        }
+    }
+
+    pub(super) fn store(self, stored: &mut Stored) {
+        let Self { running, last_survey, doubt } = self;
+        stored.surveys = running;
+        stored.last_survey = last_survey;
+        stored.doubt = doubt;
+    }
+
+    pub(super) fn doubt(&self) -> Option<SurveyId> {
+        self.doubt
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SurveyPurpose {
@@ -27,7 +70,7 @@ pub enum SurveyPurpose {
     /// Of the groups whose fill may have left a chunk behind. Their members are not settled meanwhile.
     #[serde(with = "keyfall_types::only_v2")]
     Doubt(()),
-    /// See [`super::JobRecord::early_survey`].
+    /// See [`JobRecord::early_survey`].
     #[serde(with = "keyfall_types::only_v4")]
     Early(TenantId),
 }
@@ -127,7 +170,7 @@ impl SurveyRecord {
     }
 
     /// `None` if a range reported before format 6, and so did not say.
-    fn excused(&self) -> Option<BTreeSet<ChunkId>> {
+    pub(super) fn excused(&self) -> Option<BTreeSet<ChunkId>> {
         let each: Option<Vec<_>> = self.findings.values().map(|it| it.excused.as_ref()).collect();
         Some(each?.into_iter().flatten().copied().collect())
     }
@@ -137,96 +180,95 @@ impl SurveyRecord {
     }
 }
 
-impl State {
-    pub(super) fn start_survey(&mut self, purpose: SurveyPurpose, survey: Survey) -> SurveyId {
+impl Surveys {
+    pub(super) fn start_survey(
+        &mut self,
+        cx: &mut Context,
+        purpose: SurveyPurpose,
+        survey: Survey,
+    ) -> SurveyId {
         self.last_survey += 1;
         let id = SurveyId(self.last_survey);
         let (span, findings) = (survey.span.clone(), OrdMap::new());
-        let record = SurveyRecord { purpose, span, findings, advanced_at: self.uptime };
-        self.surveys.insert(id, record);
-        self.view.surveys.insert(id, Arc::new(survey));
+        let record = SurveyRecord { purpose, span, findings, advanced_at: cx.clock.uptime() };
+        self.running.insert(id, record);
+        cx.view.surveys.insert(id, Arc::new(survey));
         id
     }
 
-    pub(super) fn end_survey(&mut self, id: SurveyId) -> Option<SurveyRecord> {
-        let record = self.surveys.remove(&id)?;
-        self.view.surveys.remove(&id);
+    pub(super) fn end_survey(
+        &mut self,
+        view: &mut ClusterView,
+        id: SurveyId,
+    ) -> Option<SurveyRecord> {
+        let record = self.running.remove(&id)?;
+        view.surveys.remove(&id);
         Some(record)
     }
 
     /// Has the ranges confirm that every chunk of these groups, or of all, is on most of its members.
     pub(super) fn survey_groups(
         &mut self,
+        cx: &mut Context,
         purpose: SurveyPurpose,
         groups: Option<BTreeSet<GroupId>>,
     ) -> SurveyId {
         let (span, copies_needed) = (Span::everything(), Code::Copies.safe() as u8);
-        self.start_survey(purpose, Survey { groups, ..Survey::new(span, copies_needed, true) })
+        self.start_survey(cx, purpose, Survey { groups, ..Survey::new(span, copies_needed, true) })
     }
 
     /// Starts the survey of the groups in doubt afresh, with these too.
-    pub(super) fn doubt_groups(&mut self, mut groups: BTreeSet<GroupId>) {
+    pub(super) fn doubt_groups(&mut self, cx: &mut Context, mut groups: BTreeSet<GroupId>) {
         if let Some(earlier) = self.doubt.take() {
-            groups.extend(self.view.surveys[&earlier].groups.iter().flatten());
-            self.end_survey(earlier);
+            groups.extend(cx.view.surveys[&earlier].groups.iter().flatten());
+            self.end_survey(cx.view, earlier);
         }
-        if !groups.is_empty() && self.format() >= FormatVersion::V2 {
-            self.doubt = Some(self.survey_groups(SurveyPurpose::Doubt(()), Some(groups)));
+        if !groups.is_empty() && cx.view.format >= FormatVersion::V2 {
+            self.doubt = Some(self.survey_groups(cx, SurveyPurpose::Doubt(()), Some(groups)));
         }
     }
 
-    /// A witness has lost its disk, so what it confirmed may be gone.
-    pub(super) fn void_surveys(&mut self) {
-        self.void_catalog_proofs();
-        self.void_departure_surveys();
-        self.doubt_groups(BTreeSet::new());
-    }
-
-    pub(super) fn start_count(&mut self, tenant: TenantId) -> SurveyId {
+    pub(super) fn start_count(&mut self, cx: &mut Context, tenant: TenantId) -> SurveyId {
         let span = Span::of_tenant(tenant);
         let survey = Survey::new(span, 0, true);
-        self.start_survey(SurveyPurpose::Count { started_at: self.now }, survey)
+        self.start_survey(cx, SurveyPurpose::Count { started_at: cx.clock.now() }, survey)
     }
 
-    pub(super) fn end_count(&mut self, id: SurveyId) {
-        let purpose = self.surveys.get(&id).map(|record| record.purpose);
+    pub(super) fn end_count(&mut self, view: &mut ClusterView, id: SurveyId) {
+        let purpose = self.running.get(&id).map(|record| record.purpose);
         if let Some(SurveyPurpose::Count { .. }) = purpose {
-            self.end_survey(id);
+            self.end_survey(view, id);
         }
     }
 
-    pub(super) fn report_findings(&mut self, findings: Vec<SurveyFinding>) {
-        let (mut advanced, counts_exactly) = (Vec::new(), self.format() >= FormatVersion::V4);
-        for finding in findings {
-            let id = finding.survey;
-            let Some(record) = self.surveys.get_mut(&id) else { continue };
-            if finding.lacking.is_empty() {
-                record.advanced_at = self.uptime;
-            }
-            record.add(finding);
-            match record.purpose {
-                _ if !record.has_passed() => {}
-                // The counts go into the certificate, so the job surveys again.
-                SurveyPurpose::Destruction(tenant) if counts_exactly && record.has_overlap() => {
-                    self.void_catalog_proof(tenant);
-                    advanced.push(tenant);
-                }
-                SurveyPurpose::Destruction(tenant) => {
-                    // Any other chunk was found, or no version refers to it.
-                    if let Some(excused) = record.excused() {
-                        self.end_write_offs(tenant, |chunk| !excused.contains(chunk));
-                    }
-                    self.job_verified(tenant, id);
-                    advanced.push(tenant);
-                }
-                SurveyPurpose::Departure(node) => self.departure_verified(node, id),
-                SurveyPurpose::Count { .. } | SurveyPurpose::Early(_) => {}
-                SurveyPurpose::Doubt(()) => {
-                    self.end_survey(id);
-                    self.doubt = None;
-                }
-            }
+    /// Returns the finding's survey, if that has passed.
+    pub(super) fn add_finding(
+        &mut self,
+        clock: &Clock,
+        finding: SurveyFinding,
+    ) -> Option<&SurveyRecord> {
+        let record = self.running.get_mut(&finding.survey)?;
+        if finding.lacking.is_empty() {
+            record.advanced_at = clock.uptime();
         }
-        self.advance_jobs(advanced);
+        record.add(finding);
+        record.has_passed().then_some(record)
+    }
+
+    /// Every chunk of the groups in doubt is confirmed.
+    pub(super) fn end_doubt(&mut self, view: &mut ClusterView) {
+        if let Some(id) = self.doubt.take() {
+            self.end_survey(view, id);
+        }
+    }
+
+    /// Goes on with ids above `floor`, since a lost control may have used the lower ones.
+    pub(super) fn skip_ids_to(&mut self, floor: u64) {
+        self.last_survey = floor.max(self.last_survey);
+    }
+
+    /// The same after a restore, which knows only the date.
+    pub(super) fn jump_ids_past(&mut self, date: Timestamp) {
+        self.last_survey = self.last_survey.max(date.0) + 1;
     }
 }

@@ -1,18 +1,37 @@
 //! The samples of each tenant's latest job, in bounded space. For display; never part of a proof.
 
+use std::mem::take;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use keyfall_proto::operator::{Sample, WorstWindow};
 use keyfall_proto::waits::{P99_TARGET, micros};
 use keyfall_types::{JobId, TenantId};
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::Jobs;
+use super::stored::Stored;
 
 /// An hour, before any are merged.
 pub const SAMPLES_PER_JOB: usize = 360;
 /// About 1 MB. Open jobs share so many, and so do those that have ended.
 pub const SAMPLES_SHARED: usize = 100 * SAMPLES_PER_JOB;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Timelines {
+    by_tenant: OrdMap<TenantId, Arc<Timeline>>,
+}
+
+impl Timelines {
+    pub(super) fn load(stored: &mut Stored) -> Self {
+        Self { by_tenant: take(&mut stored.timelines) }
+    }
+
+    pub(super) fn store(self, stored: &mut Stored) {
+        let Self { by_tenant } = self;
+        stored.timelines = by_tenant;
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSample {
@@ -70,15 +89,15 @@ impl Timeline {
     }
 }
 
-impl State {
+impl Timelines {
     pub fn timeline(&self, tenant: TenantId, job: JobId) -> Option<&Timeline> {
-        self.timelines.get(&tenant).map(|it| &**it).filter(|it| it.job == job)
+        self.by_tenant.get(&tenant).map(|it| &**it).filter(|it| it.job == job)
     }
 
-    pub(super) fn add_samples(&mut self, samples: Vec<JobSample>) {
-        let most = (SAMPLES_SHARED / self.jobs.len().max(1)).min(SAMPLES_PER_JOB);
+    pub(super) fn add_samples(&mut self, jobs: &Jobs, samples: Vec<JobSample>) {
+        let most = (SAMPLES_SHARED / jobs.len().max(1)).min(SAMPLES_PER_JOB);
         for JobSample { tenant, job, sample } in samples {
-            let kept = self.timelines.entry(tenant).or_insert_with(|| Timeline::new(job).into());
+            let kept = self.by_tenant.entry(tenant).or_insert_with(|| Timeline::new(job).into());
             if kept.job < job {
                 *kept = Timeline::new(job).into();
             }
@@ -88,19 +107,19 @@ impl State {
                 timeline.merge_down_to(most);
             }
         }
-        self.merge_oldest_timelines();
+        self.merge_oldest_timelines(jobs);
     }
 
     /// Each is left with one sample.
-    fn merge_oldest_timelines(&mut self) {
-        let ended = self.timelines.iter().filter(|(tenant, _)| !self.jobs.contains_key(*tenant));
+    fn merge_oldest_timelines(&mut self, jobs: &Jobs) {
+        let ended = self.by_tenant.iter().filter(|(tenant, _)| !jobs.contains_key(*tenant));
         let mut ended = Vec::from_iter(ended.map(|(id, it)| (it.job, *id, it.samples.len())));
         ended.sort_unstable();
         let mut kept = 0;
         for (_, tenant, samples) in ended.into_iter().rev() {
             kept += samples;
             if kept > SAMPLES_SHARED && samples > 1 {
-                Arc::make_mut(&mut self.timelines[&tenant]).merge_down_to(1);
+                Arc::make_mut(&mut self.by_tenant[&tenant]).merge_down_to(1);
             }
         }
     }

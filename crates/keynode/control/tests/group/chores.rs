@@ -72,7 +72,7 @@ async fn a_backup_reads_one_state_in_pieces_while_it_changes() {
         let rest = ReadControlState { id: 7, offset: bytes.len() as u64 };
         bytes.extend(cluster.call(rest).await.unwrap().bytes);
     }
-    assert_eq!(Backup::decode(&bytes).unwrap().0.tenants.len(), 15_001);
+    assert_eq!(Backup::decode(&bytes).unwrap().0.keys.tenants().len(), 15_001);
 }
 
 fn archive(place: String, chains: impl Iterator<Item = String>) -> ArchiveAudit {

@@ -111,8 +111,7 @@ async fn voters_that_cannot_reach_the_one_with_the_newest_backup_get_no_rival() 
     let mut cluster = Cluster::new().await;
     let mut older = Backup::decode(&cluster.call(whole_state()).await.unwrap().bytes).unwrap();
     // As before node 3 was added.
-    older.0.view.nodes.remove(&NodeId(3));
-    older.0.nodes.remove(&NodeId(3));
+    older.0.members.forget(&mut older.0.view, NodeId(3));
     cluster.call(CreateTenants { order: order(), names: vec!["beta".into()] }).await.unwrap();
     let newer = Backup::decode(&cluster.call(whole_state()).await.unwrap().bytes).unwrap();
     for id in KEY_NODES.into_iter().chain(STORAGE) {
@@ -168,7 +167,8 @@ async fn rival_backups() -> (Cluster, u32, Backup, Backup) {
 async fn a_cut_off_leaders_backup_from_before_format_4_does_not_outrank_its_successors() {
     let (mut cluster, leader, mut older, mut newer) = rival_backups().await;
     for Backup(state) in [&mut older, &mut newer] {
-        (state.view.format, state.term) = (FormatVersion::V3, 0);
+        state.recovery.note_term(&state.view, 0);
+        state.view.format = FormatVersion::V3;
     }
     for id in KEY_NODES {
         cluster.disks.insert(id, MemoryDisk::new(1 << 30));

@@ -83,11 +83,12 @@ impl World<'_> {
             }
         }
         // A job that lacks nothing gets no further report, so only the leader can wake it.
-        let is_unproven = self.state.jobs.contains_key(&T) && self.state.proven_jobs().is_empty();
+        let is_unproven =
+            self.state.jobs.contains_key(&T) && self.state.jobs.proven_jobs().is_empty();
         if is_unproven
             && self.state.destruction_gaps(T).is_empty()
-            && !self.state.awaits_fence(&self.state.jobs[&T])
-            && self.state.jobs_to_advance(self.state.now).is_empty()
+            && !self.state.jobs.awaits_fence(&self.state.view, &self.state.jobs[&T])
+            && self.state.jobs_to_advance(self.state.clock.now()).is_empty()
         {
             self.fail("a job waits for nothing");
         }
@@ -96,7 +97,7 @@ impl World<'_> {
             self.apply(Command::Fenced { tenants: vec![T], revision: self.state.view.revision });
         }
         let holds_lease = |node: &Node| !node.grants.is_empty() || !node.gateway_grants.is_empty();
-        if self.nodes.iter().any(|(id, node)| holds_lease(node) && !self.state.is_up(*id)) {
+        if self.nodes.iter().any(|(id, node)| holds_lease(node) && !self.state.view.is_up(*id)) {
             self.fail("a node that is down holds a lease");
         }
         for (version, at) in self.revoked_at.clone() {
@@ -115,7 +116,7 @@ impl World<'_> {
 
     pub(super) fn certify(&mut self) -> Option<()> {
         self.apply(Command::Advance(vec![T]));
-        let serial = *self.state.uncertified.get_min()?;
+        let serial = *self.state.evidence.uncertified().get_min()?;
         self.apply(Command::Certify { serials: vec![serial], heads: Vec::new() });
         let certificate = report::certificate(&self.state, serial)?;
         self.seen.insert("certified");

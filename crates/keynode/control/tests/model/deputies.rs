@@ -28,7 +28,8 @@ impl World<'_> {
             }
             number => {
                 let excuse = if number == 20 { Excuse::SafeCopies } else { Excuse::AllCopies };
-                let unreported = self.state.unreported(self.state.jobs.get(&T)?);
+                let unreported =
+                    self.state.jobs.unreported(&self.state.view, self.state.jobs.get(&T)?);
                 Step::SurveyWithout((T, unreported.map(|id| (id, excuse)).collect()))
             }
         };
@@ -90,7 +91,7 @@ impl World<'_> {
         (self.laggard, self.frozen) = (Some(id), Some(id));
         self.node(id).grants.clear();
         self.node(id).gateway_grants.clear();
-        self.apply(Command::Expire(vec![(id, self.state.nodes[&id].renewals)]));
+        self.apply(Command::Expire(vec![(id, self.state.members[&id].renewals)]));
         self.apply(Command::Plan(vec![Step::EvictSilent(id)]));
         self.wander(&[0, 5, 9, 15], 100, |world| !world.doomed.is_empty());
 
@@ -99,7 +100,7 @@ impl World<'_> {
         actions
             .extend([7, 13, 16, 19, 21, 23, 26, 28, 30].into_iter().filter(|_| self.chance(0.2)));
         let steps = self.rng.random_range(300..1500);
-        self.wander(&actions, steps, |world| !world.state.destructions.is_empty());
+        self.wander(&actions, steps, |world| !world.state.evidence.destructions().is_empty());
         (self.laggard, self.frozen) = (None, None);
         self.wander(&actions, 300, |_| false);
         Some(())
@@ -116,7 +117,7 @@ impl World<'_> {
     /// At a destruction that did without this member's walk. `old` is the view before it.
     pub(super) fn check_excuse(&mut self, id: NodeId, old: &ClusterView) {
         self.seen.insert("destroyed without a disk");
-        let facts = self.state.destructions.get_max().unwrap().1.clone();
+        let facts = self.state.evidence.destructions().get_max().unwrap().1.clone();
         if !facts.outstanding().any(|(listed, _)| listed == id) {
             self.fail("P4 certificate omits a disk");
         } else if self.has_lease(id) || old.nodes[&id].membership != Membership::Leaving {

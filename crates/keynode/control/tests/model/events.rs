@@ -49,7 +49,7 @@ impl World<'_> {
     /// docs/promises.md: one lost disk at a time, until it is settled or the copy is mended.
     fn lose_disk(&mut self, id: NodeId, flips: bool) -> Option<()> {
         let view = self.state.view.clone();
-        let record = self.state.nodes.get(&id).filter(|record| record.renewals > 0)?.clone();
+        let record = self.state.members.get(&id).filter(|record| record.renewals > 0)?.clone();
         let hidden =
             self.nodes.iter().any(|(other, node)| node.hides_loss && (other.0 < 10) == (id.0 < 10));
         let is_settled = if id.0 < 10 {
@@ -57,7 +57,7 @@ impl World<'_> {
                 && !view.is_evicted(id)
                 && !self.state.gaps(Without::AnyDisk).iter().any(|gap| {
                     // A first disk that lacks the newest key has lost nothing.
-                    matches!(gap, Gap::KeyNotHeld(v) if self.state.nodes[v].former_disks.any_since(Revision(0)))
+                    matches!(gap, Gap::KeyNotHeld(v) if self.state.members[v].former_disks.any_since(Revision(0)))
                 })
         } else {
             view.groups.values().all(|g| g.witnesses().count() == self.code.seats())

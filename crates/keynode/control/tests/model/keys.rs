@@ -48,7 +48,11 @@ impl World<'_> {
             _ => KeyOrder::Reprotect { again: true },
         };
         let order = self.order();
-        let version = self.state.version_to_prepare(&order, &change, T).ok()??;
+        let version = self
+            .state
+            .keys
+            .version_to_prepare(&self.state.view, &self.state.clock, &order, &change, T)
+            .ok()??;
         (version.0 <= MOST_VERSIONS && self.prepared.is_empty()).then_some(())?;
         let voters: Vec<_> = self.state.view.key_voters().collect();
         // A second leader may work on another copy of the order.

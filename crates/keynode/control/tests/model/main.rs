@@ -275,10 +275,11 @@ impl World<'_> {
     }
 
     fn apply(&mut self, command: Command) -> Option<Outcome> {
-        let (old, destructions) = (self.state.view.clone(), self.state.destructions.len());
+        let (old, destructions) =
+            (self.state.view.clone(), self.state.evidence.destructions().len());
         let text = self.verbose.then(|| format!("{command:?}"));
         let outcome = self.state.apply(Timestamp(self.now), command);
-        self.state.unrecorded.clear();
+        self.state.audit.forget_recorded(u64::MAX);
         if self.state.view.revision != old.revision {
             note!(self, "r{} {}", self.state.view.revision, text.unwrap());
             self.views.push(self.state.view.clone());
@@ -293,8 +294,8 @@ impl World<'_> {
                 self.revoked_at.entry(version).or_insert(self.state.view.revision);
             }
         }
-        if self.state.destructions.len() > destructions {
-            let versions = self.state.destructions.get_max().unwrap().1.versions.clone();
+        if self.state.evidence.destructions().len() > destructions {
+            let versions = self.state.evidence.destructions().get_max().unwrap().1.versions.clone();
             self.check_destruction(&versions, &old);
         }
         outcome.ok()

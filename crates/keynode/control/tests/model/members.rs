@@ -145,8 +145,8 @@ impl World<'_> {
         let node = self.node(id);
         // The gateway's lease may be the later one to end.
         let has_lapsed = node.grants.is_empty() && node.gateway_grants.drain(..).count() == 0;
-        if has_lapsed && self.state.is_up(id) {
-            self.post(Command::Expire(vec![(id, self.state.nodes[&id].renewals)]));
+        if has_lapsed && self.state.view.is_up(id) {
+            self.post(Command::Expire(vec![(id, self.state.members[&id].renewals)]));
         }
     }
 

@@ -92,7 +92,7 @@ impl World<'_> {
         let mut had_job = false;
         for _ in 0..ROUNDS {
             // The operator takes back drains and evictions.
-            let is_out = |id: &NodeId| self.state.nodes.get(id).is_some_and(|it| it.stays_out);
+            let is_out = |id: &NodeId| self.state.members.get(id).is_some_and(|it| it.stays_out);
             for node in Vec::from_iter(
                 (&BTreeSet::from_iter(self.storage()) - &dead).into_iter().filter(is_out),
             ) {
@@ -102,7 +102,7 @@ impl World<'_> {
             self.work_without(&dead);
             had_job |= !self.state.jobs.is_empty();
             let view = &self.state.view;
-            if self.state.proven_jobs().len() == self.state.jobs.len()
+            if self.state.jobs.proven_jobs().len() == self.state.jobs.len()
                 && dead.iter().all(|id| view.is_evicted(*id))
                 && view.degraded_groups().next().is_none()
             {

@@ -73,14 +73,14 @@ fn abandonment(nodes: impl IntoIterator<Item = NodeId>) -> Command {
 fn refusal(world: &World, words: &[&str]) -> Option<String> {
     let mut state: State = world.state.clone();
     let change = |name, change| {
-        let node = world.state.addressee(name).expect("the node exists");
+        let node = world.state.view.addressee(name).expect("the node exists");
         Command::ChangeNode { order: order(), node, change }
     };
     let destroy =
         |when| Command::Destroy { order: order(), tenant: TENANT, versions: Vec::new(), when };
     let command = match words {
         ["node", "evict", name] => {
-            let node = state.node_named(name).expect("the node exists");
+            let node = state.view.node_named(name).expect("the node exists");
             if let Some(blocker) = world.reporter().would_stop_ranges(node) {
                 return Some(blocker.kind);
             }
@@ -90,7 +90,7 @@ fn refusal(world: &World, words: &[&str]) -> Option<String> {
         ["node", "resume", name] => change(name, NodeChange::Resume),
         ["node", "abandon", names @ ..] => {
             let names = Vec::from_iter(names.iter().map(|name| name.to_string()));
-            abandonment(state.nodes_meant(&names, &[]).expect("the nodes exist"))
+            abandonment(state.view.nodes_meant(&names, &[]).expect("the nodes exist"))
         }
         ["sweep", "resume", "acme"] => {
             Command::Steer { order: order(), tenants: vec![TENANT], steer: Steer::Resume }
@@ -100,7 +100,8 @@ fn refusal(world: &World, words: &[&str]) -> Option<String> {
         ["key", "rotate", "acme"] => {
             let (order, change) = (order(), KeyOrder::Rotate);
             let fresh = |version| FreshKey { version, fingerprint: Fingerprint::default() };
-            match state.version_to_prepare(&order, &change, TENANT) {
+            match state.keys.version_to_prepare(&state.view, &state.clock, &order, &change, TENANT)
+            {
                 Ok(version) => Command::ChangeKeys {
                     order,
                     change,
@@ -163,11 +164,11 @@ fn act(world: &mut World, backup: &State, random: &mut SmallRng) {
     let runs = view.is_up(node)
         && !view.is_evicted(node)
         && !view.is_abandoned(node)
-        && !world.state.was_restored();
+        && !world.state.recovery.was_restored();
     // Control has a leader only while most key voters run.
     let has_spare_voter = view.key_voters().filter(|id| view.is_up(*id)).count() > 2;
     let may_stop = view.is_storage(node) || has_spare_voter;
-    let may_start = view.is_storage(node) && !world.state.was_restored();
+    let may_start = view.is_storage(node) && !world.state.recovery.was_restored();
     match random.random_range(0..20) {
         0..3 if may_stop => world.kill(node.0),
         3 if may_stop => view.disks_beside(node).for_each(|disk| world.kill(disk.0)),

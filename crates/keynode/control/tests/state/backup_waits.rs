@@ -96,7 +96,10 @@ fn a_backup_that_lacks_a_lost_key_does_not_pass_for_whole() {
     take(&mut world, order(), BackupStep::Begin);
     let revision = world.state.view.revision;
     take(&mut world, order(), BackupStep::FinishWithoutLostKeys(revision));
-    assert!(world.state.backup_infos()[0].lacks_keys && world.state.has_keys_without_backup());
+    assert!(
+        world.state.backups.backup_infos(&world.state.keys,)[0].lacks_keys
+            && world.state.backups.has_keys_without_backup(&world.state.keys,)
+    );
 }
 
 #[test]
@@ -222,7 +225,11 @@ fn a_rotation_that_adds_a_lost_key_to_a_prune_keeps_the_list_of_the_last_leak() 
     let mut world = World::new(3);
     world.reprotect();
     world.prove();
-    let list = world.state.exposure_list(TENANT, None).unwrap();
+    let list = world
+        .state
+        .evidence
+        .exposure_list(&world.state.view, &world.state.keys, TENANT, None)
+        .unwrap();
     world.pass(Duration::from_hours(1));
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
     world.change_keys(order(), KeyOrder::Prune(vec![KeyVersion(2)])).unwrap();
@@ -230,11 +237,25 @@ fn a_rotation_that_adds_a_lost_key_to_a_prune_keeps_the_list_of_the_last_leak() 
 
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
     assert_eq!(world.key_states(), [Destroyed, Revoked, Retired, Revoked, Active]);
-    assert_eq!(world.state.exposure_list(TENANT, None).unwrap(), list);
-    assert_eq!(world.state.exposed_since(TENANT), list.since);
+    assert_eq!(
+        world
+            .state
+            .evidence
+            .exposure_list(&world.state.view, &world.state.keys, TENANT, None)
+            .unwrap(),
+        list
+    );
+    assert_eq!(world.state.keys.exposed_since(TENANT), list.since);
     world.prove();
     assert!(world.state.jobs.is_empty());
-    assert_eq!(world.state.exposure_list(TENANT, None).unwrap(), list);
+    assert_eq!(
+        world
+            .state
+            .evidence
+            .exposure_list(&world.state.view, &world.state.keys, TENANT, None)
+            .unwrap(),
+        list
+    );
 }
 
 #[test]

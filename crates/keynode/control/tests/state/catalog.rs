@@ -33,7 +33,7 @@ fn the_directory_follows_a_split_in_any_order_and_never_has_a_gap() {
             );
             for node in (11..17).map(NodeId) {
                 let listed = ranges.iter().filter(|range| range.voters.contains(&node)).count();
-                assert_eq!(world.state.directory.ranges_on(node) as usize, listed);
+                assert_eq!(world.state.placement.directory().ranges_on(node) as usize, listed);
             }
         }
         assert_eq!(world.ranges()[..2], reports[..2]);

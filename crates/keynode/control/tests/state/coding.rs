@@ -40,7 +40,7 @@ fn first_group(world: &World, code: Code) -> (GroupId, Group) {
 
 /// The difference between the nodes with the most and the fewest of each group's first `seats`.
 fn unevenness(world: &World, code: Code, seats: usize) -> usize {
-    let mut counts = BTreeMap::from_iter(world.state.staying_disks().map(|(id, _)| (id, 0)));
+    let mut counts = BTreeMap::from_iter(world.state.view.staying_disks().map(|(id, _)| (id, 0)));
     for (_, group) in world.state.view.groups_with(code) {
         group.nodes().take(seats).for_each(|node| *counts.get_mut(&node).unwrap() += 1);
     }
@@ -146,7 +146,7 @@ fn no_node_has_two_seats_of_a_group_on_its_disks() {
         world.kill(NodeId(12).with_disk(1).0);
         world.waited = HOUR;
         world.finish_departures();
-        assert!(world.state.groups_kept_on(NodeId(12).with_disk(1)).next().is_none());
+        assert!(world.state.view.groups_kept_on(NodeId(12).with_disk(1)).next().is_none());
         assert_apart(&world);
     }
 }
@@ -232,7 +232,7 @@ fn empty_disks_do_not_join_a_group_that_has_too_few_shards_without_an_order() {
         let emptied = Vec::from_iter(group.nodes().skip(code.needed() - 1));
         emptied.iter().for_each(|node| _ = world.wipe(node.0));
         world.pass(HOUR);
-        assert!(world.state.awaits_disk_for_group(emptied[0]));
+        assert!(world.state.members.awaits_disk_for_group(&world.state.view, emptied[0]));
         let refusal = world.fill(id, emptied[0]).unwrap_err().to_string();
         assert!(refusal.contains("too many of its members"), "{refusal}");
         world.change_node(emptied[0].0, NodeChange::Resume).unwrap();
@@ -329,7 +329,7 @@ fn a_restore_takes_each_groups_code_and_seats_from_the_disks() {
     let backup = world.state.clone();
     world.set_code(Code::FourPlusTwo);
     world.set_code(Code::ThreePlusThree);
-    let (view, cohorts) = (world.state.view.clone(), world.state.cohorts.clone());
+    let (view, cohorts) = (world.state.view.clone(), world.state.placement.cohorts().to_vec());
     world.lose_control(&backup);
     for id in 11..19 {
         world.answer(id, Memory { view: Some(view.clone()), ..Memory::default() });
@@ -337,7 +337,7 @@ fn a_restore_takes_each_groups_code_and_seats_from_the_disks() {
     let seats = |group: &Group| group.members;
     assert!(world.state.view.groups.values().map(seats).eq(view.groups.values().map(seats)));
     assert_eq!(world.state.view.write_code(), Code::ThreePlusThree);
-    assert_eq!((cohorts.len(), &cohorts), (3, &world.state.cohorts));
+    assert_eq!((cohorts.len(), &cohorts[..]), (3, world.state.placement.cohorts()));
 }
 
 #[test]

@@ -9,13 +9,15 @@ use keyfall_types::{Fingerprint, FormatVersion, NodeId};
 use crate::world::{TENANT, World, order};
 
 fn revoke_all(world: &mut World) -> Order {
-    let order = world.state.suspecting_key_node(order());
+    let order = world.state.access.suspecting_key_node(&world.state.view, order());
     world.change_keys(order.clone(), KeyOrder::Reprotect { again: true }).unwrap();
     order
 }
 
 fn make_due_keys(world: &mut World) {
-    while let Some(name) = world.state.due_cluster_key() {
+    while let Some(name) =
+        world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery)
+    {
         world
             .apply(Command::Keys(KeyCommand::AddClusterKey(name, Fingerprint::default())))
             .unwrap();
@@ -31,7 +33,14 @@ fn waive(world: &mut World) {
 }
 
 fn at_risk(world: &World) -> Vec<String> {
-    let keys = Vec::from_iter(world.state.access_keys_at_risk(world.now).into_values().flatten());
+    let keys = Vec::from_iter(
+        world
+            .state
+            .access
+            .access_keys_at_risk(&world.state.view, &world.state.clock, world.now)
+            .into_values()
+            .flatten(),
+    );
     let problems = world.reporter().cluster_status().problems;
     assert_eq!(problems.iter().any(|it| it.kind == "access-keys-at-risk"), !keys.is_empty());
     keys
@@ -64,7 +73,7 @@ fn a_waiver_is_audited_and_covers_no_later_leak() {
     revoke_all(&mut world);
     make_due_keys(&mut world);
     waive(&mut world);
-    let entry = world.state.unrecorded.last().unwrap();
+    let entry = world.state.audit.unrecorded().last().unwrap();
     assert_eq!((&*entry.action, &*entry.detail), ("waive-access-keys", "KEY; reason: A drill"));
     assert_eq!(at_risk(&world), [""; 0]);
     world.add_access_key(TENANT, "LATE").unwrap();
@@ -85,7 +94,10 @@ fn a_leak_and_its_waiver_outlast_a_restore_from_an_earlier_backup() {
         world.lose_control(&backup);
         (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
         assert_eq!(at_risk(&world).is_empty(), is_waived);
-        assert!(world.state.due_cluster_key().is_some(), "the leaked key must still be replaced");
+        assert!(
+            world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery,).is_some(),
+            "the leaked key must still be replaced"
+        );
     }
 }
 
@@ -128,8 +140,10 @@ fn a_repeated_order_that_revokes_nothing_voids_no_waiver() {
     make_due_keys(&mut world);
     waive(&mut world);
     assert_eq!(at_risk(&world), [""; 0]);
-    let (order, change) =
-        (world.state.suspecting_key_node(order()), KeyOrder::Reprotect { again: true });
+    let (order, change) = (
+        world.state.access.suspecting_key_node(&world.state.view, order()),
+        KeyOrder::Reprotect { again: true },
+    );
     world.apply(Command::ChangeKeys { order, change, tenants: Vec::new() }).unwrap();
     assert!(at_risk(&world).is_empty(), "open bug: refused-order-voids-waivers");
 }

@@ -36,7 +36,7 @@ fn rule_4_any_one_unreported_disk_blocks_destruction() {
         world.prove();
         assert_eq!(world.state.destruction_gaps(TENANT), [Gap::DiskUnreported(NodeId(silent))]);
         assert!(matches!(world.destroy(Destruction::Now), Err(ControlError::Blocked(_))));
-        assert_eq!(world.state.unrecorded.last().unwrap().action, "destroy-refused");
+        assert_eq!(world.state.audit.unrecorded().last().unwrap().action, "destroy-refused");
         world.start(silent);
         world.prove();
         assert_eq!(world.key_states(), [Destroyed, Active]);
@@ -79,7 +79,7 @@ fn a_fence_that_is_noted_after_the_last_disk_begins_the_survey() {
     world.pass_surveys();
     note_fence(&mut world, revoked);
     assert_eq!(world.key_states(), [Destroyed, Active]);
-    assert_eq!(world.state.destructions[&1].fenced_at, Some(first));
+    assert_eq!(world.state.evidence.destructions()[&1].fenced_at, Some(first));
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn rule_4_findings_must_cover_the_whole_span_and_lack_nothing() {
     }
     world.apply(Command::Findings(vec![finding(survey, right)])).unwrap();
     assert_eq!(world.key_states(), [Destroyed, Active]);
-    assert_eq!(world.state.destructions[&1].proof.counts.chunks, 20);
+    assert_eq!(world.state.evidence.destructions()[&1].proof.counts.chunks, 20);
 }
 
 #[test]
@@ -195,14 +195,14 @@ fn a_scheduled_destruction_waits_for_its_time_and_can_be_cancelled() {
     world.prove();
     world.destroy(Destruction::Cancel).unwrap();
     world.now = due;
-    world.state.run_until(world.now);
+    world.state.clock.run_until(world.now);
     world.apply(Command::Advance(vec![TENANT])).unwrap();
     assert_eq!(world.key_states(), [Revoked, Active]);
     world.destroy(Destruction::At(due.plus(Duration::from_secs(1)))).unwrap();
     world.now = due.plus(Duration::from_secs(1));
     world.apply(Command::Advance(vec![TENANT])).unwrap();
     assert_eq!(world.key_states(), [Revoked, Active], "the steady clock is not there yet");
-    world.state.run_until(world.now);
+    world.state.clock.run_until(world.now);
     world.apply(Command::Advance(vec![TENANT])).unwrap();
     assert_eq!(world.key_states(), [Destroyed, Active]);
     assert!(world.destroy(Destruction::Now).is_ok() && world.destroy(Destruction::Cancel).is_err());
@@ -417,7 +417,7 @@ fn an_outage_delays_no_date_as_far_as_a_node_has_measured_it_and_no_clock_hasten
     // Control has been down for ten hours. A boot clock that claims more is not believed.
     for (measured, late_by) in [(10, 0), (6, 4), (50, 0)] {
         let mut world = World::new(3);
-        world.state.run_until(world.now);
+        world.state.clock.run_until(world.now);
         let least_time = Some(world.now.plus(measured * hour));
         world.now = world.now.plus(10 * hour);
         let (start, counter) =
@@ -459,7 +459,12 @@ fn a_certificate_of_format_4_dates_clean_disks_after_the_eviction_that_it_waited
 fn a_whole_group_of_a_large_tenant_can_be_written_off() {
     let mut world = World::new(3);
     world.reprotect();
-    let disks = world.state.nodes_to_search().map(|(id, node)| (id, node.incarnation)).collect();
+    let disks = world
+        .state
+        .members
+        .nodes_to_search(&world.state.view)
+        .map(|(id, node)| (id, node.incarnation))
+        .collect();
     let chunks = (0..20_000_u128).map(|it| keyfall_types::ChunkId(it.to_le_bytes())).collect();
     let search = keyfall_proto::write_off::FruitlessSearch { tenant: TENANT, chunks, disks };
     let change = keyfall_proto::operator::Administration::WriteOff(search);
@@ -475,6 +480,6 @@ fn an_order_that_only_waits_for_the_proof_is_audited_with_no_date() {
     let mut world = World::new(3);
     world.revoke();
     world.destroy(Destruction::At(keyfall_types::Timestamp(0))).unwrap();
-    let entry = world.state.unrecorded.last().unwrap();
+    let entry = world.state.audit.unrecorded().last().unwrap();
     assert_eq!((&*entry.action, &*entry.detail), ("schedule-destroy", "destroy on proof"));
 }

@@ -14,8 +14,8 @@ use crate::world::{KEY_NODES, World};
 fn drain(world: &mut World, addressee: u32) {
     world.change_node(addressee, NodeChange::Drain).unwrap();
     world.finish_departures();
-    for id in world.state.members_meant_by(NodeId(addressee)) {
-        if world.state.is_up(id) {
+    for id in world.state.view.members_meant_by(NodeId(addressee)) {
+        if world.state.view.is_up(id) {
             let empty_at = Some(world.state.view.revision);
             world.stand(id.0, Standing { empty_at, ..Standing::default() });
         }
@@ -51,7 +51,7 @@ fn outstanding_after_a_job(world: &mut World) -> Vec<String> {
 fn the_further_disks_of_a_resumed_node_rejoin_only_as_they_start() {
     let mut world = world_of(&[3; 4]);
     let (node, [first, kept, removed]) =
-        (world.state.addressee("node-14").unwrap().0, [0, 1, 2].map(|it| disk(14, it)));
+        (world.state.view.addressee("node-14").unwrap().0, [0, 1, 2].map(|it| disk(14, it)));
     drain(&mut world, removed);
     world.kill(removed);
     drain(&mut world, node);
@@ -81,7 +81,7 @@ fn a_drained_disk_that_is_replaced_is_listed_only_before_format_6() {
         world.wipe(14);
         world.change_node(14, NodeChange::Resume).unwrap();
         assert_eq!(outstanding_after_a_job(&mut world).len(), listed);
-        assert_eq!(world.state.unsearched_disks().len(), listed);
+        assert_eq!(world.state.members.unsearched_disks(&world.state.view,).len(), listed);
     }
 }
 
@@ -131,8 +131,8 @@ fn an_evicted_disk_that_misses_controls_answers_stays_one_disk() {
     assert_eq!(outstanding_after_a_job(&mut world), ["node-14"]);
     (0..2).for_each(|_| start_and_lose_power(&mut world, 14));
     start_and_erase(&mut world, 14);
-    assert_eq!(world.state.addenda_of(1).len(), 1);
-    assert_eq!(world.state.unsearched_disks(), []);
+    assert_eq!(world.state.evidence.addenda_of(1).len(), 1);
+    assert_eq!(world.state.members.unsearched_disks(&world.state.view,), []);
 }
 
 #[test]

@@ -78,7 +78,7 @@ fn outstanding_after_a_job(world: &mut World) -> Vec<String> {
     world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
     world.prove();
     world.report_keys(&KEY_NODES);
-    let serial = *world.state.uncertified.get_min().unwrap();
+    let serial = *world.state.evidence.uncertified().get_min().unwrap();
     world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
     let certificate = report::certificate(&world.state, serial).unwrap();
     certificate.disks_outstanding.into_iter().map(|disk| disk.node).collect()
@@ -269,7 +269,7 @@ fn a_key_report_from_a_revision_that_control_has_not_reached_is_ignored() {
     for revision in [reached, Revision(reached.0 + 1000)] {
         let report = KeyReport { held: reached, erased: revision, ..KeyReport::default() };
         assert!(world.renew(1, Vec::new(), Some(report)));
-        assert_eq!(world.state.nodes[&NodeId(1)].keys.erased, reached);
+        assert_eq!(world.state.members[&NodeId(1)].keys.erased, reached);
     }
 }
 

@@ -23,7 +23,7 @@ fn with_webhook() -> World {
 }
 
 fn waiting(world: &World) -> Vec<EventKind> {
-    world.state.webhook_state().next.iter().map(|(_, event)| event.kind).collect()
+    world.state.webhook.webhook_state().next.iter().map(|(_, event)| event.kind).collect()
 }
 
 /// Under a new leader.
@@ -66,17 +66,17 @@ fn each_turn_of_a_job_is_announced_once_whoever_leads() {
 #[test]
 fn events_wait_through_a_failure_and_a_restore_until_they_are_accepted() {
     let mut world = with_webhook();
-    assert_eq!(world.state.unrecorded.back().unwrap().detail, "a.example");
+    assert_eq!(world.state.audit.unrecorded().back().unwrap().detail, "a.example");
     (0..3).for_each(|_| change(&mut world, WebhookChange::Test));
     let report = |world: &mut World, accepted, failure: Option<&str>| {
         let report = ReportDelivery { accepted, failure: failure.map(String::from) };
         world.apply(Command::Notices(vec![Notice::Delivery(report)])).unwrap();
-        (waiting(world), world.state.failing_webhook().is_some())
+        (waiting(world), world.state.webhook.failing_webhook().is_some())
     };
     assert_eq!(report(&mut world, Some(0), Some("refused")), (vec![Test; 2], true));
     let backup = world.state.clone();
     world.restore(&backup);
-    assert_eq!(world.state.webhook_state(), backup.webhook_state());
+    assert_eq!(world.state.webhook.webhook_state(), backup.webhook.webhook_state());
     assert_eq!(report(&mut world, Some(0), None), (vec![Test; 2], false));
     assert_eq!(report(&mut world, Some(2), None), (vec![], false));
 }
@@ -85,7 +85,7 @@ fn events_wait_through_a_failure_and_a_restore_until_they_are_accepted() {
 fn a_full_queue_drops_its_oldest_and_a_removed_webhook_has_none() {
     let mut world = with_webhook();
     (0..EVENTS_KEPT + 2).for_each(|_| change(&mut world, WebhookChange::Test));
-    let full = world.state.webhook_state();
+    let full = world.state.webhook.webhook_state();
     assert_eq!((full.waiting, full.dropped, full.next[0].0), (EVENTS_KEPT as u64, 2, 2));
     change(&mut world, WebhookChange::Remove);
     world.reprotect();

@@ -74,7 +74,7 @@ fn survey_without(world: &mut World, nodes: &[u32], excuse: Excuse) -> bool {
 /// Of the newest certificate.
 fn outstanding(world: &mut World) -> Vec<(String, String)> {
     world.report_keys(&KEY_NODES);
-    let serial = *world.state.uncertified.get_max().unwrap();
+    let serial = *world.state.evidence.uncertified().get_max().unwrap();
     world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
     let disks = report::certificate(&world.state, serial).unwrap().disks_outstanding;
     disks.into_iter().map(|disk| (disk.node, disk.reason)).collect()
@@ -83,7 +83,7 @@ fn outstanding(world: &mut World) -> Vec<(String, String)> {
 #[test]
 fn rule_4_a_job_ends_while_a_dead_nodes_groups_move_and_its_certificate_lists_the_disk() {
     let mut world = surveying();
-    assert_eq!(deputies(&world).len(), world.state.groups_kept_on(NodeId(DEAD)).count());
+    assert_eq!(deputies(&world).len(), world.state.view.groups_kept_on(NodeId(DEAD)).count());
     for (id, deputy) in deputies(&world) {
         assert!(world.state.view.groups[&id].moving.is_none_or(|step| step.to == deputy.node));
     }
@@ -92,7 +92,7 @@ fn rule_4_a_job_ends_while_a_dead_nodes_groups_move_and_its_certificate_lists_th
     let [(node, reason)] = &outstanding(&mut world)[..] else { panic!() };
     assert!(node == "node-11" && reason.contains("made again elsewhere"), "{reason}");
 
-    let moves = world.state.groups_kept_on(NodeId(DEAD)).count();
+    let moves = world.state.view.groups_kept_on(NodeId(DEAD)).count();
     assert_eq!(world.finish_group_moves(), moves, "a deputy takes the seat");
     assert_eq!(deputies(&world), []);
 }
@@ -204,7 +204,7 @@ fn a_deputy_that_dies_or_is_drained_is_replaced() {
 #[test]
 fn rule_4_a_disk_that_missed_a_destruction_starts_again_and_refills_before_it_is_a_witness() {
     let mut world = surveying();
-    let groups = world.state.groups_kept_on(NodeId(DEAD));
+    let groups = world.state.view.groups_kept_on(NodeId(DEAD));
     let before = Vec::from_iter(groups.map(|(id, group)| (id, group.epoch)));
     world.pass_surveys();
     assert!(is_destroyed(&world) && !is_witness(&world, DEAD));
@@ -229,7 +229,7 @@ fn rule_4_a_disk_that_missed_a_destruction_starts_again_and_refills_before_it_is
 fn rule_4_no_fill_counts_from_the_start_that_missed_a_destruction() {
     let mut world = surveying();
     world.pass_surveys();
-    let (id, group) = world.state.groups_kept_on(NodeId(DEAD)).next().unwrap();
+    let (id, group) = world.state.view.groups_kept_on(NodeId(DEAD)).next().unwrap();
     let (epoch, incarnation) = (group.epoch, world.state.view.nodes[&NodeId(DEAD)].incarnation);
     let filled = || GroupFilled { group: id, epoch, incarnation, in_doubt: false };
     // It follows the view with no lease, and its summaries equal those of its peers.
@@ -253,7 +253,10 @@ fn a_disk_that_returns_gets_an_addendum_only_for_its_own_walk_after_the_destruct
         let walked_at = if has_walked_since { world.state.view.revision } else { before };
         world
             .stand(DEAD, Standing { no_destroyed_keys_at: Some(walked_at), ..Standing::default() });
-        assert_eq!(world.state.addenda_of(1).len(), usize::from(is_same_disk && has_walked_since));
+        assert_eq!(
+            world.state.evidence.addenda_of(1).len(),
+            usize::from(is_same_disk && has_walked_since)
+        );
     }
 }
 
@@ -264,8 +267,10 @@ fn a_rebuild_that_cannot_end_leaves_space_for_shares() {
     [11, 14, 17].into_iter().for_each(|id| world.kill(id));
     world.pass(Duration::from_mins(10));
     assert!(world.finish_group_moves() > 0);
-    let most =
-        world.live_storage().into_iter().map(|id| world.state.groups_kept_on(NodeId(id)).count());
+    let most = world
+        .live_storage()
+        .into_iter()
+        .map(|id| world.state.view.groups_kept_on(NodeId(id)).count());
     assert_eq!(most.max(), Some(36));
 }
 

@@ -107,7 +107,7 @@ fn a_restored_control_deals_the_origins_that_format_4_added_after_its_backup() {
     raise_format(&mut world);
     split_all(&mut world);
     assert_eq!(
-        (world.state.view.groups.len(), world.state.next_group(Code::Copies)),
+        (world.state.view.groups.len(), world.state.view.next_group(Code::Copies)),
         (100, GroupId(51))
     );
     assert_eq!(forgotten_groups(&world.state, GroupId(50)), None);

@@ -37,7 +37,7 @@ pub fn figures(world: &World, founders: u32) -> Figures {
     });
     let mut parts = Vec::from_iter(parts);
     parts.sort_by(f64::total_cmp);
-    let nodes = world.state.staying_disks().count() as f64;
+    let nodes = world.state.view.staying_disks().count() as f64;
     let one_triple = 8.0 * 7.0 * 6.0 / (nodes * (nodes - 1.0) * (nodes - 2.0));
     Figures {
         fullest: old_data.into_values().fold(0.0, f64::max) * nodes / f64::from(founders * 30),
@@ -51,7 +51,7 @@ pub fn figures(world: &World, founders: u32) -> Figures {
 pub fn resize(world: &mut World, nodes: usize, at_once: usize) -> usize {
     let mut moves = 0;
     loop {
-        let staying = Vec::from_iter(world.state.staying_disks().map(|(id, _)| id.0));
+        let staying = Vec::from_iter(world.state.view.staying_disks().map(|(id, _)| id.0));
         let next = world.state.view.nodes.get_max().unwrap().0.0 + 1;
         let count = staying.len().abs_diff(nodes).min(at_once);
         if count == 0 {

@@ -24,7 +24,7 @@ pub fn troubled(work: Work) -> Standing {
 }
 
 fn groups_on(world: &World, id: u32) -> usize {
-    world.state.groups_kept_on(NodeId(id)).count()
+    world.state.view.groups_kept_on(NodeId(id)).count()
 }
 
 fn named<'a>(blockers: &'a [Blocker], kind: &str) -> Vec<&'a str> {
@@ -87,7 +87,7 @@ fn a_drained_node_that_is_too_sick_to_empty_its_disk_is_evicted_in_time() {
         world.pass(MINUTE);
         world.plan();
         assert_eq!(world.membership(11), if has_emptied { Leaving } else { Evicted });
-        assert_eq!(world.state.nodes[&NodeId(11)].unerased_since.is_some(), !has_emptied);
+        assert_eq!(world.state.members[&NodeId(11)].unerased_since.is_some(), !has_emptied);
     }
 }
 
@@ -276,7 +276,8 @@ fn a_learner_is_not_settled_while_it_has_trouble_with_its_keys() {
 fn no_renewal_from_before_a_lease_ended_shows_its_node_as_settled() {
     for is_end_committed in [true, false] {
         let mut world = World::new(3);
-        let (fenced, least_time) = (world.state.view.revision, world.state.least_time());
+        let (fenced, least_time) =
+            (world.state.view.revision, world.state.clock.least_time(&world.state.view));
         if is_end_committed {
             world.kill(11);
         } else {

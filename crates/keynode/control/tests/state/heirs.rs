@@ -59,7 +59,11 @@ fn a_list_from_before_the_upgrade_is_kept_with_no_hash_until_its_certificate_goe
         let readers = world.state.view.nodes.iter().map(|(id, node)| (*id, node.start)).collect();
         world.apply(Command::RaiseFormat(RaiseFormat { to: FormatVersion::V5, readers })).unwrap();
 
-        let first = world.state.exposure_list(TENANT, Some(1)).ok();
+        let first = world
+            .state
+            .evidence
+            .exposure_list(&world.state.view, &world.state.keys, TENANT, Some(1))
+            .ok();
         let first = first.map(|list| (list.exposure.through, list.parts));
         assert_eq!(first, (serial <= 100).then_some((KeyVersion(1), None)));
         assert_eq!(world.state.view.keeps_list(TENANT, JobId(1)), serial <= 101);

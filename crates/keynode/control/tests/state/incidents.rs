@@ -28,7 +28,9 @@ fn try_to_finish(world: &mut World) -> Vec<TheftStep> {
     for step in theft(world).steps() {
         world.apply(Command::FinishStep((1, *step))).unwrap();
     }
-    while let Some(name) = world.state.due_cluster_key() {
+    while let Some(name) =
+        world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery)
+    {
         world
             .apply(Command::Keys(KeyCommand::AddClusterKey(name, Fingerprint::default())))
             .unwrap();
@@ -52,16 +54,20 @@ fn shut_out(world: &mut World) {
 fn whatever_is_made_before_the_node_is_shut_out_counts_as_stolen() {
     let mut world = with_stolen_key_node();
     assert_eq!(try_to_finish(&mut world), theft(&world).steps());
-    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), []);
+    assert_eq!(world.state.keys.tenants_to_reprotect(&world.state.view, &theft(&world)), []);
     assert!(matches!(rotate(&mut world, Duration::ZERO), Err(ControlError::Blocked(_))));
     world.reprotect();
     world.add_access_key(TENANT, "EARLY").unwrap();
     shut_out(&mut world);
     try_to_finish(&mut world);
-    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
-    assert_eq!(world.state.access_keys_at_risk(world.now)[&TENANT], ["EARLY", "KEY"]);
+    assert_eq!(world.state.keys.tenants_to_reprotect(&world.state.view, &theft(&world)), [TENANT]);
+    assert_eq!(
+        world.state.access.access_keys_at_risk(&world.state.view, &world.state.clock, world.now)
+            [&TENANT],
+        ["EARLY", "KEY"]
+    );
     world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
-    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), []);
+    assert_eq!(world.state.keys.tenants_to_reprotect(&world.state.view, &theft(&world)), []);
     rotate(&mut world, Duration::ZERO).unwrap();
     let open = try_to_finish(&mut world);
     assert_eq!(open, [TheftStep::TenantKeys, TheftStep::Ca, TheftStep::SealingKeys]);
@@ -74,7 +80,7 @@ fn a_routine_job_is_no_answer_and_kept_access_keys_are_no_done_step() {
     shut_out(&mut world);
     try_to_finish(&mut world);
     world.change_keys(order(), KeyOrder::Rekey(())).unwrap();
-    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
+    assert_eq!(world.state.keys.tenants_to_reprotect(&world.state.view, &theft(&world)), [TENANT]);
     administer(&mut world, Administration::WaiveAccessKeys((Tenants::All, "A drill".into())));
     try_to_finish(&mut world);
     assert!(theft(&world).is_waived(TheftStep::AccessKeys));
@@ -134,7 +140,7 @@ fn no_key_is_replaced_while_a_voter_keeps_a_backup_under_a_stolen_key() {
     record(&mut world, "key-2:/old", BackupStep::Forget).unwrap();
     assert!(record(&mut world, "key-2:/old", BackupStep::Begin).is_err(), "it is still configured");
     try_to_finish(&mut world);
-    assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
+    assert_eq!(world.state.keys.tenants_to_reprotect(&world.state.view, &theft(&world)), [TENANT]);
 }
 
 #[test]
@@ -152,7 +158,10 @@ fn an_incident_outlasts_a_restore_from_before_or_during_it() {
         world.lose_control(if is_in_backup { &during } else { &before });
         (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
         assert_eq!(world.state.view.thefts, last.thefts);
-        assert_eq!(world.state.tenants_to_reprotect(&theft(&world)), [TENANT]);
+        assert_eq!(
+            world.state.keys.tenants_to_reprotect(&world.state.view, &theft(&world)),
+            [TENANT]
+        );
         assert!(
             world.reporter().cluster_status().problems.iter().any(|it| it.kind == "incident-open")
         );

@@ -176,8 +176,9 @@ pub fn run(case: Case, seed: u64) -> Outcome {
 pub fn run_watched(case: Case, seed: u64, mut watch: impl FnMut(f64, Reporter)) -> Outcome {
     let (mut world, mut rng) = (World::new(case.nodes), SmallRng::seed_from_u64(seed));
     world.reprotect();
-    let nodes = world.state.storage_members().map(|(id, _)| {
-        let unswept = world.state.groups_kept_on(id).map(|(id, _)| (id, f64::INFINITY)).collect();
+    let nodes = world.state.view.storage_members().map(|(id, _)| {
+        let unswept =
+            world.state.view.groups_kept_on(id).map(|(id, _)| (id, f64::INFINITY)).collect();
         let most_bytes_per_s = draw_speed(&mut rng) * case.speed;
         (id, Node { most_bytes_per_s, part_left: 1.0, unswept, ..Node::default() })
     });

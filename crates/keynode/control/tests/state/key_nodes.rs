@@ -36,7 +36,9 @@ fn a_key_is_not_used_if_a_key_node_changed_its_disk_or_left_while_it_spread() {
 fn tell(state: &mut State, node: u32, known: &KnownKeys) {
     let (node, known) = (NodeId(node), [(TENANT, known.clone())].into());
     let start = state.view.nodes[&node].start;
-    state.apply(state.now, Command::Keys(KeyCommand::KnownKeys(node, start, known))).unwrap();
+    state
+        .apply(state.clock.now(), Command::Keys(KeyCommand::KnownKeys(node, start, known)))
+        .unwrap();
 }
 
 #[test]
@@ -56,12 +58,14 @@ fn a_restored_control_takes_over_what_nodes_know_in_any_order_and_only_then() {
         let piece = BackupPiece { is_first: true, is_last: true, bytes: backup.clone() };
         state.apply(Timestamp(1 << 40), Command::Restore(piece)).unwrap();
         for (node, which) in [11, 12].into_iter().zip(order) {
-            assert!(!state.nodes_with_unheard_keys().is_empty());
+            assert!(
+                !state.members.nodes_with_unheard_keys(&state.view, &state.recovery,).is_empty()
+            );
             let register = Command::Register(NodeId(node), world.registration(node));
-            state.apply(state.now, register).unwrap();
+            state.apply(state.clock.now(), register).unwrap();
             tell(&mut state, node, &known[which]);
         }
-        assert_eq!(state.nodes_with_unheard_keys(), []);
+        assert_eq!(state.members.nodes_with_unheard_keys(&state.view, &state.recovery,), []);
         let keys = keyfall_control::report::keys(&state, TENANT);
         assert_eq!(
             keys.iter().map(|key| key.state).collect::<Vec<_>>(),
@@ -157,17 +161,25 @@ fn a_credential_key_that_a_cut_off_leader_may_have_made_in_vain_is_replaced_once
     let mut world = World::new(3);
     world.state.view.credential_key = Some(Default::default());
     world.copy.credential_key = Some(Default::default());
-    let (committed, second) = (world.state.view.clone(), world.state.next_credential_key());
+    let (committed, second) = (world.state.view.clone(), world.state.view.next_credential_key());
     replace(&mut world, second.unwrap(), 2);
     let mut backup = world.state.clone();
-    backup.distrust_changes_since(&committed);
+    backup.recovery.distrust_changes_since(&backup.view, &committed);
     world.lose_control(&backup);
-    assert_eq!(world.state.due_cluster_key(), None, "nothing else has it replaced");
-    backup.distrust_credential_key_since(&committed);
+    assert_eq!(
+        world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery,),
+        None,
+        "nothing else has it replaced"
+    );
+    backup.recovery.distrust_credential_key_since(&backup.view, &committed);
     world.lose_control(&backup);
-    let third = world.state.due_cluster_key().expect("the unverified key stays in use");
+    let third = world
+        .state
+        .keys
+        .due_cluster_key(&world.state.view, &world.state.recovery)
+        .expect("the unverified key stays in use");
     replace(&mut world, third, 3);
-    assert_eq!(world.state.due_cluster_key(), None);
+    assert_eq!(world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery,), None);
 }
 
 #[test]
@@ -175,12 +187,18 @@ fn the_first_credential_key_needs_no_tenant_from_format_5_and_is_never_displaced
     let name = keyfall_proto::keys::CREDENTIAL_KEY;
     for (format, due) in [(FormatVersion::V4, None), (FormatVersion::V5, Some(name))] {
         let mut world = World::in_format(3, 3, format);
-        assert_eq!(world.state.due_cluster_key(), due);
+        assert_eq!(
+            world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery,),
+            due
+        );
         for byte in [1, 2] {
             let add = KeyCommand::AddClusterKey(name, Fingerprint([byte; 16]));
             world.apply(Command::Keys(add)).unwrap();
             assert_eq!(world.state.view.credential_key, due.map(|_| Fingerprint([1; 16])));
-            assert_eq!(world.state.due_cluster_key(), None);
+            assert_eq!(
+                world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery,),
+                None
+            );
         }
     }
 }
@@ -199,9 +217,9 @@ fn a_report_of_many_forgotten_keys_fits_the_log_and_counts_only_once_it_is_whole
     });
     for command in KeyCommand::for_known_keys(node, start, tenants.collect(), FormatVersion::V6) {
         assert!(encoded_bytes(&command) < keyfall_raft::MAX_COMMAND_BYTES);
-        assert!(world.state.awaits_known_keys(node));
+        assert!(world.state.members.awaits_known_keys(&world.state.recovery, node));
         world.apply(Command::Keys(command)).unwrap();
     }
-    assert!(!world.state.awaits_known_keys(node));
+    assert!(!world.state.members.awaits_known_keys(&world.state.recovery, node));
     assert_eq!(world.state.view.tenants.len(), 501);
 }

@@ -114,7 +114,9 @@ fn tenant_names_that_could_forge_a_log_line_or_an_option_or_a_path_are_refused()
 #[test]
 fn no_new_tenant_takes_anothers_lasting_name() {
     let state = World::new(3).state;
-    assert!(state.new_tenant_names(&[state.lasting_name(TENANT).unwrap()]).is_err());
+    assert!(
+        state.new_tenant_names(&[state.keys.lasting_name(&state.view, TENANT).unwrap()]).is_err()
+    );
 }
 
 #[test]
@@ -182,7 +184,7 @@ fn a_repeat_means_the_tenant_that_it_first_meant_though_another_has_the_name() {
     }
     world.prove();
     world.report_keys(&KEY_NODES);
-    let serials = world.state.uncertified.iter().copied().collect();
+    let serials = world.state.evidence.uncertified().iter().copied().collect();
     world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
     let (id, name, access_key) = (TenantId(99), "acme".into(), "OTHER".into());
     let tenants = vec![NewTenant {
@@ -207,9 +209,9 @@ fn a_repeat_is_known_though_it_finds_other_tenants_or_other_lost_disks() {
         Command::Administer(Administer { order: order.clone(), change })
     };
     for (first, repeat) in [(steer(Vec::new()), steer(vec![TENANT])), (give_up(11), give_up(12))] {
-        assert!(!world.state.has_obeyed(&first));
+        assert!(!world.state.orders.has_obeyed(&world.state.view, &first));
         world.apply(first).unwrap();
-        assert!(world.state.has_obeyed(&repeat));
+        assert!(world.state.orders.has_obeyed(&world.state.view, &repeat));
     }
 }
 
@@ -229,8 +231,12 @@ fn a_repeated_end_of_a_backup_does_not_undo_a_later_beginning() {
             world.apply(Command::Keys(KeyCommand::Backup(step))).unwrap();
         }
         let mut reopened = world.state.clone();
-        reopened.reopen_backups();
-        assert!(world.state.backup_infos().len() == 1 && reopened == world.state, "{finishes}");
+        reopened.backups.reopen_backups();
+        assert!(
+            world.state.backups.backup_infos(&world.state.keys,).len() == 1
+                && reopened == world.state,
+            "{finishes}"
+        );
     }
 }
 
@@ -270,7 +276,7 @@ fn a_prune_keeps_a_leaks_list_and_its_certificate_does_not_count_that() {
         found.counts.exposed_versions = Some(3);
         world.apply(Command::Findings(vec![found])).unwrap();
         assert!(world.state.jobs.is_empty());
-        world.state.destructions.get_max().unwrap().1.proof.counts.exposed_versions
+        world.state.evidence.destructions().get_max().unwrap().1.proof.counts.exposed_versions
     };
     world.reprotect();
     assert_eq!(counted_by_job(&mut world), Some(3));

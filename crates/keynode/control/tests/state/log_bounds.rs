@@ -21,10 +21,10 @@ fn life(world: &World, id: u32) -> GatewayLife {
 
 /// The storage nodes' clocks show the returned time, a day after the steady clock's.
 fn compare_clocks(world: &mut World) -> Timestamp {
-    let time = world.state.least_time().unwrap().plus(HOUR * 24);
-    let lag = world.state.new_clock_lag(&[time]).unwrap();
+    let time = world.state.clock.least_time(&world.state.view).unwrap().plus(HOUR * 24);
+    let lag = world.state.clock.new_clock_lag(&world.state.view, &[time]).unwrap();
     world.apply(Command::ClockLag(lag)).unwrap();
-    assert_eq!(world.state.new_clock_lag(&[time]), None);
+    assert_eq!(world.state.clock.new_clock_lag(&world.state.view, &[time]), None);
     time
 }
 
@@ -44,7 +44,7 @@ fn a_leak_that_joins_a_prune_counts_reads_from_its_own_revocation() {
         for _ in 0..2 {
             world.pass(HOUR);
             world.revoke();
-            assert_eq!(world.state.exposed_since(TENANT), leak, "{has_earlier_leak}");
+            assert_eq!(world.state.keys.exposed_since(TENANT), leak, "{has_earlier_leak}");
         }
     }
 }
@@ -56,7 +56,7 @@ fn a_leader_whose_clock_is_ahead_hides_no_read_after_its_revocation() {
         let time = compare_clocks(&mut world);
         world.now = time.plus(ahead);
         world.reprotect();
-        assert_eq!(world.state.exposed_since(TENANT), time.minus(Duration::from_secs(early)));
+        assert_eq!(world.state.keys.exposed_since(TENANT), time.minus(Duration::from_secs(early)));
     }
 }
 

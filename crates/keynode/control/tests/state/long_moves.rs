@@ -73,7 +73,7 @@ fn a_move_ends_if_its_target_keeps_restarting_or_reports_no_fills() {
 #[test]
 fn a_rebuild_starts_only_the_moves_that_fit_and_the_rest_once_there_is_space() {
     let mut world = World::new(6);
-    let held = |world: &World, id| world.state.groups_kept_on(NodeId(id)).count() as u64;
+    let held = |world: &World, id| world.state.view.groups_kept_on(NodeId(id)).count() as u64;
     let most = (11..17).map(|id| held(&world, id)).max().unwrap() + 2;
     world.disk_bytes = most + most / 20;
     world.kill(11);

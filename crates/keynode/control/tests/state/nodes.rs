@@ -48,7 +48,7 @@ fn rule_11_a_clean_stop_counts_once_and_only_for_the_disk_that_made_it() {
 fn rule_11_a_new_incarnation_is_no_witness_until_it_is_refilled() {
     let (mut world, node) = (World::new(5), NodeId(11));
     let (group, epoch) =
-        world.state.groups_kept_on(node).map(|(id, g)| (id, g.epoch)).next().unwrap();
+        world.state.view.groups_kept_on(node).map(|(id, g)| (id, g.epoch)).next().unwrap();
     let incarnation = world.wipe(11).disk.incarnation;
     let is_witness = |world: &World| world.state.view.groups[&group].witnesses().any(|n| n == node);
     assert!(
@@ -75,7 +75,8 @@ fn a_retried_registration_is_one_start() {
 #[test]
 fn renewals_leave_the_revision_alone_and_outrun_an_expiry() {
     let mut world = World::new(3);
-    let (revision, renewals) = (world.state.view.revision, world.state.nodes[&NodeId(11)].renewals);
+    let (revision, renewals) =
+        (world.state.view.revision, world.state.members[&NodeId(11)].renewals);
     assert!(world.renew(11, Vec::new(), None));
     world.apply(Command::Expire(vec![(NodeId(11), renewals)])).unwrap();
     assert_eq!(world.state.view.revision, revision);

@@ -74,7 +74,8 @@ fn orders_for_a_node_and_for_one_of_its_disks_overtake_each_other() {
     ] {
         let mut world = World::new(3);
         world.start(NodeId(11).with_disk(1).0);
-        let [evicted, resumed] = [evicted, resumed].map(|it| world.state.addressee(it).unwrap());
+        let [evicted, resumed] =
+            [evicted, resumed].map(|it| world.state.view.addressee(it).unwrap());
         let evict =
             Command::ChangeNode { order: order(), node: evicted, change: NodeChange::Evict };
         assert!(matches!(world.apply(evict.clone()), Err(ControlError::Blocked(_))));
@@ -106,7 +107,12 @@ fn each_part_of_a_large_order_applies_once_and_keeps_its_tenants() {
     let mut world = World::new(3);
     [3, 2].into_iter().for_each(|id| create(&mut world, order(), id, &format!("t{id}")));
     let all = order();
-    let parts = |world: &World| world.state.parts_of(&world.state.all_tenants_meant(&all), 2);
+    let parts = |world: &World| {
+        world.state.keys.parts_of(
+            &world.state.orders.all_tenants_meant(&world.state.view, &world.state.keys, &all),
+            2,
+        )
+    };
     let rotate = |world: &mut World, part: u32| {
         let fresh = |id: &TenantId| {
             let version = world.state.view.tenants[id].active.next();
@@ -117,7 +123,10 @@ fn each_part_of_a_large_order_applies_once_and_keeps_its_tenants() {
         world.apply(Command::ChangeKeys { order, change: KeyOrder::Rotate, tenants }).unwrap();
     };
     rotate(&mut world, 0);
-    assert!(world.state.is_done(&all) && !world.state.is_done(&Order { part: 1, ..all.clone() }));
+    assert!(
+        world.state.orders.is_done(&all)
+            && !world.state.orders.is_done(&Order { part: 1, ..all.clone() })
+    );
     create(&mut world, order(), 1, "later");
     assert_eq!(parts(&world), [vec![TENANT, TenantId(3)], vec![TenantId(2)]]);
     [0, 1, 0, 1].into_iter().for_each(|part| rotate(&mut world, part));
@@ -131,14 +140,22 @@ fn a_repeated_creation_finds_its_tenant_though_an_earlier_one_had_the_name() {
     world.delete_tenant(TENANT);
     world.prove();
     world.report_keys(&KEY_NODES);
-    let serials = world.state.uncertified.iter().copied().collect();
+    let serials = world.state.evidence.uncertified().iter().copied().collect();
     world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
     create(&mut world, order(), 8, "acme");
     let (finds, names) = (keyed(&world), ["acme".into(), "new".into()]);
     create(&mut world, finds.clone(), 9, "new");
-    world.state.check_repeated_creation(&finds, &names).unwrap();
+    world
+        .state
+        .orders
+        .check_repeated_creation(&world.state.view, &world.state.keys, &finds, &names)
+        .unwrap();
     world.delete_tenant(TenantId(8));
-    world.state.check_repeated_creation(&finds, &names).unwrap_err();
+    world
+        .state
+        .orders
+        .check_repeated_creation(&world.state.view, &world.state.keys, &finds, &names)
+        .unwrap_err();
 }
 
 #[test]

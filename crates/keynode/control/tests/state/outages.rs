@@ -24,7 +24,7 @@ fn problems(world: &World, kind: &str) -> Vec<Blocker> {
 }
 
 fn in_zone(world: &World, zone: u32) -> Vec<u32> {
-    let members = world.state.storage_members();
+    let members = world.state.view.storage_members();
     members.filter(|(_, node)| node.zone == format!("zone-{zone}")).map(|(id, _)| id.0).collect()
 }
 
@@ -276,7 +276,7 @@ fn status_says_that_copies_share_a_zone_until_the_lost_one_is_back() {
 }
 
 fn groups_on(world: &World, id: u32) -> BTreeSet<GroupId> {
-    world.state.groups_kept_on(NodeId(id)).map(|(id, _)| id).collect()
+    world.state.view.groups_kept_on(NodeId(id)).map(|(id, _)| id).collect()
 }
 
 fn groups_due_back(world: &World, id: u32) -> BTreeSet<GroupId> {

@@ -16,15 +16,15 @@ use crate::world::{TENANT, World};
 fn unevenness(world: &World) -> usize {
     let mut counts = BTreeMap::<_, usize>::new();
     for (id, group) in &world.state.view.groups {
-        let cohort = world.state.cohorts.iter().rfind(|first| *first <= id).unwrap();
+        let cohort = world.state.placement.cohorts().iter().rfind(|first| *first <= id).unwrap();
         group.nodes().for_each(|node| *counts.entry((cohort, node)).or_default() += 1);
     }
     let spread = |cohort| {
         let on = |(node, _)| counts.get(&(cohort, node)).copied().unwrap_or(0);
-        let shares = || world.state.staying_storage().map(on);
+        let shares = || world.state.view.staying_storage().map(on);
         shares().max().unwrap() - shares().min().unwrap()
     };
-    world.state.cohorts.iter().map(spread).max().unwrap()
+    world.state.placement.cohorts().iter().map(spread).max().unwrap()
 }
 
 fn assert_zones_apart(world: &World) {
@@ -40,7 +40,7 @@ fn moving() -> (World, GroupId) {
     let mut world = World::new(5);
     world.start(16);
     world.plan();
-    let group = world.state.groups_kept_on(NodeId(16)).next().unwrap().0;
+    let group = world.state.view.groups_kept_on(NodeId(16)).next().unwrap().0;
     (world, group)
 }
 
@@ -59,7 +59,7 @@ fn a_new_cluster_is_even_from_the_start() {
 #[test]
 fn a_node_shares_its_groups_with_many_others_so_that_it_is_rebuilt_in_parallel() {
     let world = World::new(60);
-    let groups = world.state.groups_kept_on(NodeId(11));
+    let groups = world.state.view.groups_kept_on(NodeId(11));
     let partners: BTreeSet<_> = groups.flat_map(|(_, group)| group.nodes()).collect();
     assert_eq!(partners.len(), 21, "itself, and two others in each of its ten triples");
 }
@@ -78,12 +78,17 @@ fn growing_and_shrinking_keeps_every_cohort_even() {
         assert_eq!(unevenness(&world), 0);
         assert!((20 * 20..=20 * 30).contains(&(world.state.view.groups.len() * 3)));
         assert!(
-            world.state.staying_storage().all(|(id, _)| world.state.directory.ranges_on(id) == 1)
+            world.state.view.staying_storage().all(|(id, _)| world
+                .state
+                .placement
+                .directory()
+                .ranges_on(id)
+                == 1)
         );
         (11..21).for_each(|id| _ = world.change_node(id, NodeChange::Drain).unwrap());
         world.finish_departures();
         assert!(unevenness(&world) <= 1);
-        assert!((11..21).all(|id| world.state.groups_kept_on(NodeId(id)).next().is_none()));
+        assert!((11..21).all(|id| world.state.view.groups_kept_on(NodeId(id)).next().is_none()));
     }
 }
 
@@ -167,7 +172,7 @@ fn a_target_that_cannot_fetch_its_groups_is_replaced_by_others() {
     world.plan();
     assert_eq!(arriving(&world), 0);
     world.finish_group_moves();
-    assert_eq!(world.state.groups_kept_on(NodeId(11)).count(), 0);
+    assert_eq!(world.state.view.groups_kept_on(NodeId(11)).count(), 0);
 }
 
 fn fill_disk(world: &mut World, id: u32) {
@@ -203,7 +208,7 @@ fn full_nodes_give_groups_to_new_ones_and_get_none() {
         let mut moves = world.state.view.groups.values().filter_map(|group| group.moving);
         assert!(moves.all(|step| step.to == NodeId(14)));
         world.finish_group_moves();
-        let groups = |id| world.state.groups_kept_on(NodeId(id)).count();
+        let groups = |id| world.state.view.groups_kept_on(NodeId(id)).count();
         assert!(groups(14) >= 22 && full.clone().all(|id| groups(id) <= 23), "{full:?}");
     }
 }
@@ -248,7 +253,7 @@ fn a_drain_waits_for_the_node_that_keeps_the_zones_apart_and_names_it() {
     world.start(14);
     world.finish_departures();
     assert_zones_apart(&world);
-    assert_eq!(world.state.groups_kept_on(NodeId(11)).count(), 0);
+    assert_eq!(world.state.view.groups_kept_on(NodeId(11)).count(), 0);
 }
 
 #[test]
@@ -262,7 +267,7 @@ fn a_barred_node_waits_for_no_full_one() {
         fill_disk(&mut world, full);
         world.change_node(barred, NodeChange::Evict).unwrap();
         world.finish_group_moves();
-        assert_eq!(world.state.groups_kept_on(NodeId(barred)).count(), 0, "{zones} zones");
+        assert_eq!(world.state.view.groups_kept_on(NodeId(barred)).count(), 0, "{zones} zones");
         assert!(!place_ranges(&mut world).contains(&NodeId(barred)), "{zones} zones");
         world.pass_surveys();
         assert_eq!(world.membership(barred), Membership::Evicted);

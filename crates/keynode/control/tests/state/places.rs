@@ -116,7 +116,7 @@ fn a_key_voter_is_refused_too_unless_it_has_been_restored() {
     assert_eq!(problems(&world), ["mount-missing node-1"]);
 
     world.lose_control(&backup);
-    assert!(world.state.is_up(NodeId(1)));
+    assert!(world.state.view.is_up(NodeId(1)));
 }
 
 #[test]

@@ -87,7 +87,8 @@ fn no_number_is_given_out_on_the_word_of_two_empty_directories() {
             let start = if node == 13 { world.start(node) } else { world.wipe(node) }.start;
             tell(&mut world, node, start);
         }
-        let unheard = world.state.nodes_with_unheard_keys();
+        let unheard =
+            world.state.members.nodes_with_unheard_keys(&world.state.view, &world.state.recovery);
         assert_eq!(unheard, [NodeId(11), NodeId(12)]);
         assert!(world.reporter().unheard_keys(&unheard)[0].advice.contains("node resume node-11"));
         if disk_comes_back {
@@ -97,7 +98,10 @@ fn no_number_is_given_out_on_the_word_of_two_empty_directories() {
         } else {
             world.change_node(11, NodeChange::Resume).unwrap();
         }
-        assert_eq!(world.state.nodes_with_unheard_keys(), []);
+        assert_eq!(
+            world.state.members.nodes_with_unheard_keys(&world.state.view, &world.state.recovery,),
+            []
+        );
     }
 }
 

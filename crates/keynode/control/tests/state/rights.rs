@@ -84,7 +84,7 @@ fn a_deleted_tenants_responder_does_not_mean_its_namesake() {
     let mut world = World::new(3);
     world.delete_tenant(TENANT);
     world.prove();
-    let serials = world.state.uncertified.iter().copied().collect();
+    let serials = world.state.evidence.uncertified().iter().copied().collect();
     world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
     crate::orders::create(&mut world, order(), 8, "acme");
     assert_eq!(world.state.tenant_meant(&order(), "acme"), Ok(TenantId(8)));

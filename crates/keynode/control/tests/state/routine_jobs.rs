@@ -24,7 +24,7 @@ fn finish(world: &mut World) -> Certificate {
     let revision = world.state.view.revision;
     world.apply(Command::Fenced { tenants: vec![TENANT], revision }).unwrap();
     world.prove();
-    let serials = Vec::from_iter(world.state.uncertified.iter().copied());
+    let serials = Vec::from_iter(world.state.evidence.uncertified().iter().copied());
     world.apply(Command::Certify { serials: serials.clone(), heads: Vec::new() }).unwrap();
     report::certificate(&world.state, *serials.last().unwrap()).unwrap()
 }
@@ -78,7 +78,7 @@ fn a_restore_from_any_backup_knows_whether_the_job_is_routine() {
         world.lose_control(&states[backup]);
         nodes.into_iter().for_each(|node| world.answer(node, Memory::of(last.clone())));
         assert_eq!(is_routine(&world), !has_leaked, "from backup {backup}");
-        assert_eq!(world.state.was_revoked_by_routine(TENANT, KeyVersion::FIRST), !has_leaked);
+        assert_eq!(world.state.keys.was_revoked_by_routine(TENANT, KeyVersion::FIRST), !has_leaked);
     }
 }
 
@@ -88,7 +88,10 @@ fn a_standing_order_goes_by_the_oldest_version_and_waits_for_an_open_job() {
     let mut world = World::new(3);
     let change = TenantChange::RekeyAfter(Some(DAY * 100));
     world.apply(Command::ChangeTenants((order(), vec![TENANT], change))).unwrap();
-    let is_due = |world: &World| world.state.tenants_to_rekey(world.now) == [TENANT];
+    let is_due = |world: &World| {
+        world.state.keys.tenants_to_rekey(&world.state.view, &world.state.jobs, world.now)
+            == [TENANT]
+    };
     world.now = world.now.plus(DAY * 89);
     assert!(!is_due(&world));
     world.change_keys(order(), KeyOrder::Rotate).unwrap();

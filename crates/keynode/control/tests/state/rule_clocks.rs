@@ -23,17 +23,20 @@ fn compare(world: &mut World, behind: &[u32]) -> u64 {
 }
 
 fn compare_beside(world: &mut World, behind: &[u32], voters_behind: &[u32]) -> u64 {
-    let least_time = world.state.least_time().unwrap();
+    let least_time = world.state.clock.least_time(&world.state.view).unwrap();
     let [clocks, voters] = [behind, voters_behind]
         .map(|all| Vec::from_iter(all.iter().map(|hours| least_time.minus(HOUR * *hours))));
-    if let Some(lead) = world.state.new_clock_lead(&clocks) {
+    if let Some(lead) = world.state.clock.new_clock_lead(&world.state.view, &clocks) {
         world.apply(Command::ClockLead(lead)).unwrap();
     }
-    if let Some(lead) = world.state.new_lead_of_rules(&clocks, &voters) {
+    if let Some(lead) = world.state.clock.new_lead_of_rules(&world.state.view, &clocks, &voters) {
         world.apply(Command::LeadOfRules(lead)).unwrap();
     }
-    let again =
-        world.state.new_clock_lead(&clocks).or(world.state.new_lead_of_rules(&clocks, &voters));
+    let again = world
+        .state
+        .clock
+        .new_clock_lead(&world.state.view, &clocks)
+        .or(world.state.clock.new_lead_of_rules(&world.state.view, &clocks, &voters));
     assert_eq!(again, None, "it would be logged again and again");
     hours_of_lead(world)
 }

@@ -130,7 +130,7 @@ fn move_off_in_doubt(world: &mut World) -> GroupId {
         world.plan();
         let groups = world.state.view.groups.clone();
         for (group, step) in groups.iter().filter_map(|(id, group)| Some((*id, group.moving?))) {
-            let in_doubt = world.state.groups_kept_on(NodeId(11)).count() == 1;
+            let in_doubt = world.state.view.groups_kept_on(NodeId(11)).count() == 1;
             let (epoch, incarnation) = (groups[&group].epoch, Incarnation::FIRST);
             let filled = GroupFilled { group, epoch, incarnation, in_doubt };
             world.apply(Command::GroupFilled(step.to, filled)).unwrap();
@@ -150,7 +150,7 @@ fn an_eviction_surveys_every_group_that_the_node_has_ever_left() {
     };
     for interrupt in [at_once as fn(&mut World), after_a_resume] {
         let mut world = World::new(6);
-        let had: Vec<_> = world.state.groups_kept_on(NodeId(11)).map(|(id, _)| id).collect();
+        let had: Vec<_> = world.state.view.groups_kept_on(NodeId(11)).map(|(id, _)| id).collect();
         world.kill(11);
         world.change_node(11, NodeChange::Evict).unwrap();
         move_off_in_doubt(&mut world);
@@ -201,7 +201,7 @@ fn a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding() {
     assert_eq!(world.state.view.nodes[&NodeId(11)].membership, Membership::Evicted);
     world.reprotect();
     world.prove();
-    assert_eq!(world.state.destructions[&1].evicted, []);
+    assert_eq!(world.state.evidence.destructions()[&1].evicted, []);
 }
 
 #[test]

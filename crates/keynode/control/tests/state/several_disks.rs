@@ -31,7 +31,7 @@ pub fn world_of(counts: &[u8]) -> World {
 }
 
 fn groups_on(world: &World, id: u32) -> usize {
-    world.state.groups_kept_on(NodeId(id)).count()
+    world.state.view.groups_kept_on(NodeId(id)).count()
 }
 
 #[test]
@@ -96,7 +96,8 @@ fn a_disk_for_the_catalog_gives_up_its_groups_and_keeps_its_ranges() {
 fn an_order_for_a_node_holds_for_all_its_disks_or_for_none() {
     let mut world = world_of(&[3, 3, 3, 3]);
     let mut evict = |name| {
-        let outcome = world.change_node(world.state.addressee(name).unwrap().0, NodeChange::Evict);
+        let outcome =
+            world.change_node(world.state.view.addressee(name).unwrap().0, NodeChange::Evict);
         let nodes = world.state.view.nodes.values();
         (outcome.map(drop), nodes.filter(|it| it.membership == Membership::Leaving).count())
     };
@@ -114,7 +115,7 @@ fn an_order_for_a_node_holds_for_all_its_disks_or_for_none() {
 fn an_evicted_node_is_resumed_with_the_disk_that_is_down_for_want_of_its_sealing_key() {
     let mut world = world_of(&[3, 3, 3, 3]);
     let (node, disks) =
-        (world.state.addressee("node-11").unwrap().0, [0, 1, 2].map(|it| disk(11, it)));
+        (world.state.view.addressee("node-11").unwrap().0, [0, 1, 2].map(|it| disk(11, it)));
     world.change_node(node, NodeChange::Evict).unwrap();
     world.finish_departures();
     for id in &disks[..2] {
@@ -125,13 +126,13 @@ fn an_evicted_node_is_resumed_with_the_disk_that_is_down_for_want_of_its_sealing
     world.apply(Command::CatalogsErased((NodeId(disks[1]), start))).unwrap();
     disks[1..].iter().for_each(|id| world.kill(*id));
     world.change_node(node, NodeChange::Resume).unwrap();
-    assert_eq!(disks.map(|id| world.state.nodes[&NodeId(id)].stays_out), [false, false, true]);
+    assert_eq!(disks.map(|id| world.state.members[&NodeId(id)].stays_out), [false, false, true]);
 }
 
 #[test]
 fn a_disk_that_was_evicted_alone_and_lacks_its_sealing_key_is_resumed_with_its_node() {
     let mut world = world_of(&[3, 3, 3, 3]);
-    let (node, evicted) = (world.state.addressee("node-11").unwrap().0, disk(11, 1));
+    let (node, evicted) = (world.state.view.addressee("node-11").unwrap().0, disk(11, 1));
     let start_and_erase = |world: &mut World| {
         let incarnation = world.start(evicted).disk.incarnation;
         world.apply(Command::DiskErased(NodeId(evicted), incarnation)).unwrap();
@@ -160,7 +161,7 @@ fn a_dead_node_is_named_once_and_abandoned_with_all_its_disks() {
     blockers.retain(|blocker| blocker.kind == "node-down");
     let named = Vec::from_iter(blockers.into_iter().filter_map(|blocker| blocker.node));
     assert_eq!(named, ["node-11", "node-12/0"]);
-    assert_eq!(world.state.nodes_meant(&named, &[]).unwrap().len(), 4);
+    assert_eq!(world.state.view.nodes_meant(&named, &[]).unwrap().len(), 4);
 }
 
 #[test]
@@ -177,7 +178,7 @@ fn a_disk_limps_by_its_own_syncs_or_with_a_node_that_answers_late() {
         (id, load.into())
     };
     let steps = [1, 2].map(|time| {
-        let loads = world.state.storage_members().map(|(id, _)| load(id, time)).collect();
+        let loads = world.state.view.storage_members().map(|(id, _)| load(id, time)).collect();
         judge.steps(&world.state.view, &loads, Duration::from_secs(1))
     });
     let [Step::SetLimping(limps)] = &steps[1][..] else { panic!("{steps:?}") };
@@ -372,8 +373,12 @@ fn certificates_are_kept_until_they_have_the_reports_of_two_million_nodes() {
     };
     run_job(&mut world, 1);
     // These stand for other tenants' certificates.
-    let facts = world.state.destructions[&1].clone();
-    world.state.destructions.extend((100..100_000_u64).map(|serial| (serial, facts.clone())));
+    let facts = world.state.evidence.destructions()[&1].clone();
+    world
+        .state
+        .evidence
+        .destructions_mut()
+        .extend((100..100_000_u64).map(|serial| (serial, facts.clone())));
     run_job(&mut world, 2);
     let [by_disk, by_node] = [1, 2].map(|serial| certificate(&world.state, serial).unwrap());
     assert_eq!((by_disk.nodes.len(), by_node.rewritten), (24, by_disk.rewritten));
@@ -389,13 +394,18 @@ fn certificates_are_kept_until_they_have_the_reports_of_two_million_nodes() {
     assert!(!is_warned(&world));
 
     // One more certificate of three reports passes the limit.
-    let facts = world.state.destructions[&2].clone();
-    let room = (2_000_000 / 3 - world.state.destructions.len()) as u64;
-    world.state.destructions.extend((100_000..100_000 + room).map(|it| (it, facts.clone())));
+    let facts = world.state.evidence.destructions()[&2].clone();
+    let room = (2_000_000 / 3 - world.state.evidence.destructions().len()) as u64;
+    world
+        .state
+        .evidence
+        .destructions_mut()
+        .extend((100_000..100_000 + room).map(|it| (it, facts.clone())));
     assert!(is_warned(&world));
     run_job(&mut world, 3);
     assert!(certificate(&world.state, 1).is_none());
-    let drop = world.state.unrecorded.iter().find(|it| it.action == "drop-certificate").unwrap();
+    let drop =
+        world.state.audit.unrecorded().iter().find(|it| it.action == "drop-certificate").unwrap();
     assert!(drop.tenant == Some(TENANT) && drop.detail.starts_with("certificate 1 "), "{drop:?}");
 }
 
@@ -420,7 +430,7 @@ fn loads(world: &World, time: u64, silent: &[(u32, u32)], slow: &[u32]) -> Loads
         load.observations.disk_wait_ms = if slow.contains(&id.0) { 900 } else { 1 };
         (id, load.into())
     };
-    world.state.storage_members().map(load).collect()
+    world.state.view.storage_members().map(load).collect()
 }
 
 #[test]
@@ -485,7 +495,7 @@ fn among_three_nodes_a_slow_refill_is_spread_only_over_many_disks_of_its_own() {
 fn a_drain_counts_on_no_dead_node_but_a_disk_may_leave_for_its_neighbour() {
     let mut world = world_of(&[2; 4]);
     [14, disk(14, 1)].into_iter().for_each(|id| world.kill(id));
-    let node = world.state.addressee("node-13").unwrap();
+    let node = world.state.view.addressee("node-13").unwrap();
     assert!(world.change_node(node.0, NodeChange::Drain).is_err());
     let blockers = world.reporter().refusal_blockers(node, NodeChange::Drain);
     let mut kinds = Vec::from_iter(blockers.iter().map(|it| &it.kind));

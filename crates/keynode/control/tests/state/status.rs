@@ -93,9 +93,9 @@ fn an_estimate_follows_the_last_free_job_the_fullest_node_and_the_number_of_copi
     begin(&mut world);
     job(&mut world, uneven, Duration::from_secs(100));
     assert_eq!(both(&world)[0], 300);
-    let (serial, last) = world.state.destructions.get_max().cloned().unwrap();
+    let (serial, last) = world.state.evidence.destructions().get_max().cloned().unwrap();
     let other = Destroyed { tenant: TenantId(99), held_back: true, ..(*last).clone() };
-    world.state.destructions.insert(serial + 100, other.into());
+    world.state.evidence.destructions_mut().insert(serial + 100, other.into());
     assert_eq!(both(&world), [60, 15 + 39]);
 
     let steer = |world: &mut World, steer| {

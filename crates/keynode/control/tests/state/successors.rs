@@ -16,7 +16,12 @@ const HOUR: Duration = Duration::from_hours(1);
 pub fn rotate(world: &mut World, overlap: Duration) -> ControlResult<Outcome> {
     let next =
         |old: &String| (old.clone(), NewSuccessor { access_key: format!("{old}+"), salt: [1; 16] });
-    let successors = world.state.access_keys_to_replace(TENANT).map(next).collect();
+    let successors = world
+        .state
+        .access
+        .access_keys_to_replace(&world.state.view, &world.state.clock, TENANT)
+        .map(next)
+        .collect();
     let rotation = Rotation {
         order: order(),
         tenants: vec![TENANT],
@@ -55,13 +60,19 @@ fn a_restore_that_loses_the_successor_keeps_the_old_key_and_its_end() {
     world.lose_control_at(&backup, world.now);
     (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
     assert_eq!(world.state.view.end_of_access_key("KEY"), last.end_of_access_key("KEY"));
-    assert!(world.state.access_keys_to_replace(TENANT).eq(["KEY"]));
+    assert!(
+        world
+            .state
+            .access
+            .access_keys_to_replace(&world.state.view, &world.state.clock, TENANT)
+            .eq(["KEY"])
+    );
 }
 
 #[test]
 fn no_successor_derives_from_a_leaked_key() {
     let mut world = World::new(3);
-    let order = world.state.suspecting_key_node(order());
+    let order = world.state.access.suspecting_key_node(&world.state.view, order());
     world.change_keys(order, KeyOrder::Reprotect { again: true }).unwrap();
     assert!(matches!(rotate(&mut world, HOUR), Err(ControlError::Blocked(_))));
 }

@@ -121,6 +121,6 @@ fn the_oldest_jobs_give_up_their_detail_first() {
             (0..jobs).map(|id| JobSample { tenant: TenantId(id), job: JobId(id), sample });
         world.apply(Command::Samples(samples.collect())).unwrap();
     }
-    let kept = |id| world.state.timeline(TenantId(id), JobId(id)).unwrap().samples.len();
+    let kept = |id| world.state.timelines.timeline(TenantId(id), JobId(id)).unwrap().samples.len();
     assert_eq!([0, 1, jobs - 1].map(kept), [1, SAMPLES_PER_JOB, SAMPLES_PER_JOB]);
 }

@@ -120,8 +120,14 @@ impl World {
             self.copy = self.copy.updated(&update).unwrap();
         }
         assert!(self.copy == self.state.view, "the view changed without its revision or its delta");
-        if self.state.jobs.contains_key(&TENANT) && !self.state.proven_jobs().contains(&TENANT) {
-            let has_reason = self.state.unreported(&self.state.jobs[&TENANT]).next().is_some()
+        if self.state.jobs.contains_key(&TENANT) && !self.state.jobs.proven_jobs().contains(&TENANT)
+        {
+            let has_reason = self
+                .state
+                .jobs
+                .unreported(&self.state.view, &self.state.jobs[&TENANT])
+                .next()
+                .is_some()
                 || !self.reporter().destruction_blockers(TENANT).is_empty();
             assert!(has_reason, "a job waits, and names no blocker");
         }
@@ -163,8 +169,8 @@ impl World {
     /// Loses control, and the storage nodes are found to remember nothing. None has started yet.
     pub fn restore(&mut self, backup: &State) {
         self.lose_control(backup);
-        if self.state.awaits_disks() {
-            backup.storage_members().for_each(|(id, _)| self.answer(id.0, Memory::default()));
+        if self.state.view.awaits_disks() {
+            backup.view.storage_members().for_each(|(id, _)| self.answer(id.0, Memory::default()));
         }
     }
 
@@ -265,7 +271,7 @@ impl World {
     /// Control runs on for this long.
     pub fn pass(&mut self, time: Duration) {
         self.now = self.now.plus(time);
-        self.state.run_until(Timestamp(0).plus(self.state.uptime + time));
+        self.state.clock.run_until(Timestamp(0).plus(self.state.clock.uptime() + time));
     }
 
     pub fn reporter(&self) -> Reporter {
@@ -297,21 +303,27 @@ impl World {
     }
 
     pub fn refill(&mut self, id: u32) {
-        let groups: Vec<_> = self.state.groups_kept_on(NodeId(id)).map(|(id, _)| id).collect();
+        let groups: Vec<_> = self.state.view.groups_kept_on(NodeId(id)).map(|(id, _)| id).collect();
         groups.into_iter().for_each(|group| _ = self.fill(group, NodeId(id)).unwrap());
     }
 
     pub fn kill(&mut self, id: u32) {
-        let renewals = self.state.nodes[&NodeId(id)].renewals;
+        let renewals = self.state.members[&NodeId(id)].renewals;
         self.apply(Command::Expire(vec![(NodeId(id), renewals)])).unwrap();
     }
 
     pub fn live_storage(&self) -> Vec<u32> {
-        self.state.storage_members().filter(|(_, node)| node.up).map(|(id, _)| id.0).collect()
+        self.state.view.storage_members().filter(|(_, node)| node.up).map(|(id, _)| id.0).collect()
     }
 
     pub fn change_keys(&mut self, order: Order, change: KeyOrder) -> ControlResult<Outcome> {
-        let version = self.state.version_to_prepare(&order, &change, TENANT)?;
+        let version = self.state.keys.version_to_prepare(
+            &self.state.view,
+            &self.state.clock,
+            &order,
+            &change,
+            TENANT,
+        )?;
         let fresh =
             version.map(|version| FreshKey { version, fingerprint: Fingerprint::default() });
         self.apply(Command::ChangeKeys { order, change, tenants: vec![(TENANT, fresh)] })
@@ -388,13 +400,13 @@ impl World {
 
     pub fn loads(&self) -> planner::Loads {
         let load = |(id, _)| {
-            let held = self.state.groups_kept_on(id).filter(|(_, group)| group.has_member(id));
+            let held = self.state.view.groups_kept_on(id).filter(|(_, group)| group.has_member(id));
             let stored_bytes = held.count() as u64;
             let free_bytes = self.disk_bytes.saturating_sub(stored_bytes);
             let shares = self.shares.get(&id).cloned().unwrap_or_default();
             (id, NodeLoad { stored_bytes, free_bytes, shares, ..NodeLoad::default() }.into())
         };
-        self.state.storage_members().map(load).collect()
+        self.state.view.storage_members().map(load).collect()
     }
 
     pub fn plan(&mut self) -> usize {
@@ -423,16 +435,16 @@ impl World {
     }
 
     pub fn ranges(&self) -> Vec<RangeDescriptor> {
-        self.state.directory.onward_from(&Default::default()).cloned().collect()
+        self.state.placement.directory().onward_from(&Default::default()).cloned().collect()
     }
 
     pub fn finish_range_moves(&mut self) {
         for _ in 0..1000 {
             let state = &self.state;
             let misplaced = self.ranges().into_iter().find_map(|range| {
-                let load = |node| state.directory.ranges_on(node);
+                let load = |node| state.placement.directory().ranges_on(node);
                 let voters =
-                    planner::place_range(state, &range.voters, load, |node| state.is_up(node));
+                    planner::place_range(state, &range.voters, load, |node| state.view.is_up(node));
                 let generation = range.generation + 1;
                 (voters != range.voters).then_some(RangeDescriptor { voters, generation, ..range })
             });

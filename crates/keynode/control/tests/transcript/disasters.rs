@@ -14,7 +14,7 @@ const GAP_IN_TERMS: u64 = 1 << 21;
 
 impl Run {
     pub fn disaster_or_recovery(&mut self) {
-        if self.state.awaits_disks() {
+        if self.state.view.awaits_disks() {
             return self.recover();
         }
         match (self.below(12), self.any(self.earlier_states.clone())) {
@@ -46,10 +46,10 @@ impl Run {
 
     fn restore(&mut self, mut backup: State) {
         if let Some(committed) = self.earlier_states.first().cloned().filter(|_| self.one_in(3)) {
-            backup.distrust_changes_since(&committed.view);
-            backup.distrust_credential_key_since(&committed.view);
+            backup.recovery.distrust_changes_since(&backup.view, &committed.view);
+            backup.recovery.distrust_credential_key_since(&backup.view, &committed.view);
         }
-        backup.reopen_backups();
+        backup.backups.reopen_backups();
         let backup = if self.one_in(2) { backup.in_newest_format() } else { backup };
         let voters = Vec::from_iter(backup.view.key_voters());
         let mut first = Backup(backup).encode();

@@ -36,7 +36,7 @@ impl Run {
         let time = Duration::from_secs(self.below(3) * 400);
         let step = ClockStep::between(self.now.plus(time), self.now);
         let command = match self.below(30) {
-            0..3 => Command::Expire(vec![(id, self.state.nodes[&id].renewals)]),
+            0..3 => Command::Expire(vec![(id, self.state.members[&id].renewals)]),
             3 | 4 => return self.plan(),
             5 => return self.finish_moves(),
             6..10 => Command::Plan(Vec::from_iter(self.odd_step(id))),
@@ -111,13 +111,13 @@ impl Run {
     }
 
     fn certify(&mut self) -> Command {
-        let serials = self.state.uncertified.iter().copied().collect();
+        let serials = self.state.evidence.uncertified().iter().copied().collect();
         Command::Certify { serials, heads: self.heads() }
     }
 
     fn plan(&mut self) {
         let load = || NodeLoad { free_bytes: 1 << 30, ..NodeLoad::default() }.into();
-        let loads = self.state.storage_members().map(|(id, _)| (id, load())).collect();
+        let loads = self.state.view.storage_members().map(|(id, _)| (id, load())).collect();
         let waited = Waited(Duration::from_hours(self.below(2) * 100));
         self.apply(Command::Plan(planner::plan(&self.state, &waited, &loads)));
     }
@@ -172,8 +172,14 @@ impl Run {
     pub fn finish_jobs(&mut self) {
         let view = self.state.view.clone();
         let (up, down): (Vec<_>, Vec<_>) = view.nodes.keys().partition(|id| view.is_up(**id));
-        let (excused, down): (Vec<_>, Vec<_>) =
-            down.into_iter().partition(|id| self.state.may_be_excused(*id));
+        let (excused, down): (Vec<_>, Vec<_>) = down.into_iter().partition(|id| {
+            self.state.jobs.may_be_excused(
+                &self.state.view,
+                &self.state.recovery,
+                &self.state.members,
+                *id,
+            )
+        });
         down.into_iter().filter(|id| !view.is_evicted(*id)).for_each(|id| self.start(id));
         let tenants = Vec::from_iter(view.tenants.keys().copied());
         self.apply(Command::Fenced { tenants: tenants.clone(), revision: view.revision });

@@ -222,8 +222,8 @@ impl Run {
 
     pub fn move_ranges(&mut self) {
         let state = &self.state;
-        let ranges = state.directory.onward_from(&Position::default()).map(|range| {
-            let load = |node| state.directory.ranges_on(node);
+        let ranges = state.placement.directory().onward_from(&Position::default()).map(|range| {
+            let load = |node| state.placement.directory().ranges_on(node);
             let voters = planner::place_range(state, &range.voters, load, |_| true);
             let incarnations = voters.iter().map(|id| state.view.nodes[id].incarnation).collect();
             let generation = range.generation + 1;

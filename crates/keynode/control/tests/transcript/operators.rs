@@ -62,7 +62,7 @@ impl Run {
                 let change = self.pick([Drain, Evict, EvictSharingNames, Resume, Resume, Resume]);
                 let id = self.node();
                 let name = self.state.view.nodes[&id].node_name().to_owned();
-                let node = self.maybe(id).unwrap_or(self.state.addressee(&name).unwrap());
+                let node = self.maybe(id).unwrap_or(self.state.view.addressee(&name).unwrap());
                 Command::ChangeNode { order, node, change }
             }
             24 => {

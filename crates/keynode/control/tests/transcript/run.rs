@@ -39,7 +39,7 @@ impl Run {
         let (disks, spare_disks, lost_views, earlier_states, earlier_orders, transcript) =
             Default::default();
         Self {
-            term: state.term.max(1),
+            term: state.recovery.term().max(1),
             state,
             rng: StdRng::seed_from_u64(seed),
             now,
@@ -85,7 +85,7 @@ impl Run {
         let logged = || postcard::from_bytes(&postcard::to_stdvec(&command)?);
         let command: Command = self.state.format().coding(logged).ok()?;
         if self.state.format() >= FormatVersion::V2 {
-            self.state.run_until(self.now);
+            self.state.clock.run_until(self.now);
         }
         self.state.enter_term(self.term, self.now);
         let snapshot = self.one_in(8).then(|| Backup(self.state.clone()).encode());
@@ -95,9 +95,7 @@ impl Run {
             assert_eq!(to_marked(&replica.apply(self.now, command.clone())), to_marked(&reply));
             assert!(replica == self.state, "a snapshot lost something that {command:?} needs");
         }
-        if self.state.format() >= FormatVersion::V4 {
-            self.state.term = self.term;
-        }
+        self.state.recovery.note_term(&self.state.view, self.term);
         let hash = blake3::hash(&[to_marked(&reply), Backup(self.state.clone()).encode()].concat());
         let fate = if reply.is_ok() { "accepted" } else { "refused" };
         self.transcript.push(format!("{} {fate} {hash}", kind_of(&command)));
@@ -123,10 +121,19 @@ impl Run {
         let mut hasher = blake3::Hasher::new();
         let mut add = |report: &dyn Debug| _ = hasher.update(format!("{report:?}").as_bytes());
         add(&(reporter.cluster_status(), reporter.nodes(), reporter.incidents()));
-        add(&(reporter.tenants(), state.webhook_state(), state.backup_infos(), state.progress()));
+        add(&(
+            reporter.tenants(),
+            state.webhook.webhook_state(),
+            state.backups.backup_infos(&state.keys),
+            state.progress(),
+        ));
         for &id in state.view.tenants.keys() {
             add(&(reporter.tenant_status(id), report::access_keys(state, id)));
-            add(&(report::keys(state, id), state.log_bounds(id), state.exposure_list(id, None)));
+            add(&(
+                report::keys(state, id),
+                state.log_bounds(id),
+                state.evidence.exposure_list(&state.view, &state.keys, id, None),
+            ));
             for summary in report::certificate_summaries(state, &[id]) {
                 add(&report::certificate(state, summary.serial));
                 add(&state.worded_addenda(summary.serial));

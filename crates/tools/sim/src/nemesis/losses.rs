@@ -284,7 +284,7 @@ async fn flip_bit_in_audit(cluster: &Cluster, node: &Node) -> Option<()> {
 /// Only a drive that is at least a renewal behind gives itself away (rule 11).
 fn is_behind(cluster: &Cluster, node: &Node, old: &Drive) -> bool {
     let state = cluster.state();
-    let Some(record) = state.nodes.get(&node.id).filter(|record| record.renewals > 0) else {
+    let Some(record) = state.members.get(&node.id).filter(|record| record.renewals > 0) else {
         return false;
     };
     let known = (state.view.nodes[&node.id].incarnation, record.counter);

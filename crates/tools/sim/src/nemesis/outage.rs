@@ -95,8 +95,8 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
 fn can_do_without(cluster: &Cluster, lost: &[Arc<Node>]) -> bool {
     let state = cluster.state();
     let stays = |id| lost.iter().all(|node| node.id != id);
-    let mut ranges = state.directory.onward_from(&Default::default());
-    cluster.gateways().iter().filter(|node| stays(node.id)).count() >= state.most_seats()
+    let mut ranges = state.placement.directory().onward_from(&Default::default());
+    cluster.gateways().iter().filter(|node| stays(node.id)).count() >= state.view.most_seats()
         && state
             .view
             .groups

@@ -38,7 +38,7 @@ pub(super) fn check_absent_disk(
 ) {
     cluster.trace.note("destroyed-without", id);
     let state = cluster.state();
-    let mut all = state.destructions.values();
+    let mut all = state.evidence.destructions().values();
     let facts = all.find(|it| it.tenant == key.tenant && it.versions.contains(&key.version));
     let listed = facts.expect("control keeps the facts").outstanding().find(|it| it.0 == id);
     let Some((_, WhyOutstanding::Excused(excuse))) = listed else {

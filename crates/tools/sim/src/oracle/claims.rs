@@ -74,10 +74,10 @@ pub fn check_key_node(cluster: &Cluster, node: &Node) {
     }
     let synced = synced_keys(node);
     for name in live_keys(view).into_iter().filter(|name| !synced.contains_key(name)) {
-        let Some(tenant) = state.tenants.get(&name.tenant) else { continue };
+        let Some(tenant) = state.keys.tenants().get(&name.tenant) else { continue };
         let made = tenant.versions[&name.version].created_revision;
         assert!(
-            !state.nodes[&id].keys.holds(name.tenant, name.version, made),
+            !state.members[&id].keys.holds(name.tenant, name.version, made),
             "rule 5: control believes that node {id} has synced {name:?}"
         );
     }

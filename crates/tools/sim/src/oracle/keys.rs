@@ -90,8 +90,8 @@ impl Keys {
         let lost = disk.synced.difference(&synced).find(|name| live.contains(name));
         assert!(lost.is_none(), "rule 5: node {id} has lost its file of {lost:?}");
         if !cluster.losses.lock().contains(&id) {
-            for gone in state.destructions.values() {
-                if state.nodes[&id].keys.has_erased(gone.tenant, gone.revision) {
+            for gone in state.evidence.destructions().values() {
+                if state.members[&id].keys.has_erased(gone.tenant, gone.revision) {
                     let key = |&version| SegmentKey { tenant: gone.tenant, version };
                     disk.erased.extend(gone.versions.iter().map(key));
                 }

@@ -100,7 +100,11 @@ fn unfinished_work(cluster: &Cluster) -> Option<String> {
             state.destruction_gaps(*tenant)
         ));
     }
-    state.uncertified.get_min().map(|serial| format!("destruction {serial} has no certificate"))
+    state
+        .evidence
+        .uncertified()
+        .get_min()
+        .map(|serial| format!("destruction {serial} has no certificate"))
 }
 
 async fn unsettled_node(cluster: &Cluster) -> Option<String> {

@@ -317,7 +317,7 @@ fn a_range_is_rebuilt_without_an_abandoned_majority_that_runs_on_and_is_never_re
     simulate(async {
         let scene = Scene::with_an_object(3, 6).await;
         let (cluster, state) = (&scene.cluster, scene.cluster.state());
-        let range = state.directory.onward_from(&object().position()).next().unwrap();
+        let range = state.placement.directory().onward_from(&object().position()).next().unwrap();
         let leads = |node: &Arc<Node>| {
             let hosted = node.started().unwrap().node.storage().unwrap().ranges.hosted();
             hosted.iter().any(|(it, status)| it.id == range.id && status.is_leader)
@@ -433,7 +433,8 @@ fn a_job_ends_after_one_order_though_a_zone_and_another_node_are_lost() {
         scene.put_off_evictions().await;
         // The zone has two of the range's five voters, and the other node a third.
         let state = cluster.state();
-        let voters = &state.directory.onward_from(&Default::default()).next().unwrap().voters;
+        let voters =
+            &state.placement.directory().onward_from(&Default::default()).next().unwrap().voters;
         let zone_of = |id: &NodeId| state.view.nodes[id].zone.clone();
         let has_two = |zone: &String| voters.iter().filter(|id| zone_of(id) == *zone).count() == 2;
         let zone = voters.iter().map(zone_of).find(has_two).unwrap();

@@ -60,7 +60,7 @@ impl Story {
 
     fn excuse(&self) -> Option<Excuse> {
         let state = self.scene.cluster.state();
-        state.last_destruction(tenant())?.excused.get(&self.away.id).copied()
+        state.evidence.last_destruction(tenant())?.excused.get(&self.away.id).copied()
     }
 
     async fn await_survey_without_it(&self) {
@@ -183,7 +183,7 @@ async fn return_at(moment: Return, keeps_running: bool) {
     let story = Story::begin().await;
     let Story { scene, away, .. } = &story;
     let (cluster, places) = (&scene.cluster, story.places());
-    let groups = || Vec::from_iter(cluster.state().groups_kept_on(away.id).map(|it| it.0));
+    let groups = || Vec::from_iter(cluster.state().view.groups_kept_on(away.id).map(|it| it.0));
     let (groups_before, incarnation) =
         (groups(), cluster.control.view().nodes[&away.id].incarnation);
     story.hold_up(if moment == Return::DuringTheSurvey { &["store.confirm"] } else { &[] });
@@ -227,8 +227,9 @@ async fn return_at(moment: Return, keeps_running: bool) {
     assert_eq!(groups(), groups_before, "{moment:?}");
     assert_eq!(cluster.control.view().nodes[&away.id].incarnation, incarnation);
     if moment == Return::AfterTheDestruction {
-        let serial = *cluster.state().destructions.get_max().map(|(serial, _)| serial).unwrap();
-        eventually("the addendum", || cluster.state().addenda_of(serial).len() == 1).await;
+        let serial =
+            *cluster.state().evidence.destructions().get_max().map(|(serial, _)| serial).unwrap();
+        eventually("the addendum", || cluster.state().evidence.addenda_of(serial).len() == 1).await;
     }
     assert_eq!(story.places(), places, "copies were dropped and fetched again");
     story.let_all_pass();
@@ -282,7 +283,7 @@ fn a_running_node_that_is_being_evicted_drops_the_tenants_share_and_gives_its_ow
         scene.reprotect().await;
         eventually("the destruction", || scene.is_destroyed()).await;
         let state = scene.cluster.state();
-        assert_eq!(state.last_destruction(tenant()).unwrap().outstanding().count(), 0);
+        assert_eq!(state.evidence.last_destruction(tenant()).unwrap().outstanding().count(), 0);
         assert!(others.iter().all(|chunk| has(away, chunk)));
         operator::change_node(&scene.cluster, away.id, NodeChange::Resume).await.unwrap();
         story.let_all_pass();

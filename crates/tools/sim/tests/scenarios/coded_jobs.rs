@@ -159,7 +159,7 @@ fn a_job_ends_once_deputies_have_the_shards_of_the_dead_members_seats() {
             let group = state.view.group_of(chunk).unwrap();
             for node in &dead {
                 let shard = group.shard_of(node.id).unwrap();
-                let excuse = state.last_destruction(tenant()).unwrap().excused[&node.id];
+                let excuse = state.evidence.last_destruction(tenant()).unwrap().excused[&node.id];
                 assert_eq!(excuse, Excuse::AllCopies);
                 let deputy = group.deputy_for(node.id).unwrap().node;
                 assert_eq!(BTreeSet::from_iter(copies.shards_on(deputy, chunk)), [shard].into());
@@ -202,7 +202,7 @@ fn deputies_also_stand_in_for_members_that_die_after_their_walks() {
                 assert_eq!(shards, [group.shard_of(node.id).unwrap()]);
                 assert!(group.witnesses().any(|it| it == node.id), "its disk is clean");
             }
-            assert_eq!(state.last_destruction(tenant()).unwrap().outstanding().count(), 0);
+            assert_eq!(state.evidence.last_destruction(tenant()).unwrap().outstanding().count(), 0);
             dead.iter().for_each(|node| node.start(cluster));
             cluster.network.watch(|_| Duration::ZERO);
             scene.come_to_rest().await;
@@ -247,7 +247,8 @@ fn a_chunk_with_too_few_shards_is_written_off_and_the_rest_leave_the_leaked_key(
             operator::change_node(cluster, keeper.id, NodeChange::Drain).await.unwrap();
             let is_drained = || {
                 let state = cluster.state();
-                state.is_safe(Without::Disk(keeper.id)) && state.has_emptied_disk(keeper.id)
+                state.is_safe(Without::Disk(keeper.id))
+                    && state.members.has_emptied_disk(&state.view, &state.recovery, keeper.id)
             };
             eventually("the drain", is_drained).await;
             let left = coded.members().into_iter().filter(|it| has(it, &coded.chunk)).count();
@@ -371,7 +372,8 @@ fn a_drain_says_that_it_waits_for_two_dead_members_and_ends_once_they_are_abando
             scene.put_off_evictions().await;
             hold_up(cluster, "store.confirm");
             operator::change_node(cluster, draining, NodeChange::Drain).await.unwrap();
-            eventually("its moves", || cluster.state().groups_kept_on(draining).count() == 0).await;
+            eventually("its moves", || cluster.state().view.groups_kept_on(draining).count() == 0)
+                .await;
             dead.iter().for_each(|node| node.crash(cluster, Crash::PowerLoss));
             cluster.network.watch(|_| Duration::ZERO);
             sleep(LONG).await;
@@ -386,7 +388,7 @@ fn a_drain_says_that_it_waits_for_two_dead_members_and_ends_once_they_are_abando
             eventually("every departure", || {
                 let state = cluster.state();
                 state.is_safe(Without::Disk(draining))
-                    && state.has_emptied_disk(draining)
+                    && state.members.has_emptied_disk(&state.view, &state.recovery, draining)
                     && dead.iter().all(|id| state.view.is_evicted(*id))
             })
             .await;

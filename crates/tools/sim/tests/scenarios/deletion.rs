@@ -96,7 +96,7 @@ fn a_commit_that_is_held_up_does_not_outlast_its_access_key() {
         let revoke = async {
             sleep(Duration::from_millis(200)).await;
             let (order, tenant) = (Order::by("sim"), cluster.tenant(tenant()));
-            let access_key = cluster.state().tenants[&tenant.id].access_keys[0].0.clone();
+            let access_key = cluster.state().access.keys_of(tenant.id)[0].0.clone();
             let revoke = RevokeAccessKey { order, tenant: tenant.name.clone(), access_key };
             operator::ask(cluster, revoke).await.unwrap();
             cluster.network.heal();
@@ -126,7 +126,7 @@ fn a_clock_that_steps_back_does_not_stop_a_deletion_half_way() {
         cluster.network.watch(move |it| Duration::from_secs(2) * u32::from(it.method == method));
         let begin = DeletionStep::Begin(Order::by("sim"), tenant());
         cluster.commit(Command::DeleteTenant(begin)).await.unwrap();
-        eventually("the count", || cluster.state().tenants[&tenant()].access_keys.is_empty()).await;
+        eventually("the count", || cluster.state().access.keys_of(tenant()).is_empty()).await;
         cluster.key_nodes().iter().for_each(|node| node.wall.set_ahead_ms(-600_000));
         sleep(LONG).await;
         assert!(cluster.state().view.tenants[&tenant()].deletion.is_some(), "it was called off");

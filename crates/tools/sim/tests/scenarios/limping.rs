@@ -352,7 +352,10 @@ fn a_range_gets_a_new_voter_that_its_leader_cannot_reach() {
         scene.cluster.network.watch(|message| LONG * (message.method == "catalog.burden").into());
         scene.cluster.network.cut(leader.id, sixth.id);
         scene.cluster.node(dead).crash(&scene.cluster, Crash::Kill);
-        assert!(until(LONG * 3, || scene.cluster.state().directory.ranges_on(dead) == 0).await);
+        assert!(
+            until(LONG * 3, || scene.cluster.state().placement.directory().ranges_on(dead) == 0)
+                .await
+        );
     });
 }
 
@@ -363,7 +366,7 @@ fn a_node_with_broken_links_gets_no_new_replica_while_another_could() {
         let bad = &scene.nodes[8];
         let _affliction = afflict(&scene, bad, Defect::CutFromSome);
         sleep(TEN_SECONDS).await;
-        let directory = scene.cluster.state().directory;
+        let directory = scene.cluster.state().placement.directory().clone();
         let mut range = directory.onward_from(&Default::default()).next().unwrap().clone();
         range.voters.clear();
         for id in 1000..1010 {

@@ -103,7 +103,7 @@ fn a_node_that_returns_during_a_job_keeps_its_copies_and_fetches_only_what_is_ne
             let entries = old.iter().map(|chunk| store.entry(chunk.group, chunk.id));
             Vec::from_iter(entries.map(|entry| entry.map(|it| (it.segment, it.offset))))
         };
-        let groups = || Vec::from_iter(cluster.state().groups_kept_on(node.id).map(|it| it.0));
+        let groups = || Vec::from_iter(cluster.state().view.groups_kept_on(node.id).map(|it| it.0));
         let (places_before, groups_before) = (places(), groups());
         node.crash(cluster, Crash::Kill);
         let job = cluster.tenants()[1].id;

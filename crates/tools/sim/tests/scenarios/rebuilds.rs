@@ -34,7 +34,7 @@ struct Bucket {
 
 /// Those of the home, and those of the range.
 fn voters(scene: &Scene, bucket: &BucketName) -> [Vec<NodeId>; 2] {
-    let directory = scene.cluster.state().directory;
+    let directory = scene.cluster.state().placement.directory().clone();
     [bucket.home(), bucket.span("").start]
         .map(|at| directory.onward_from(&at).next().unwrap().voters.clone())
 }

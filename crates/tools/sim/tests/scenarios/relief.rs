@@ -68,7 +68,7 @@ async fn relieve(victim: Option<Victim>) {
     assert!(until(LONG * 3, || scene.is_destroyed()).await, "the job hangs after {victim:?}");
     let was_source = cluster.moments.has_answered_since(slow.id, "repair.fetch", Duration::ZERO);
     assert!(victim.is_some() || !was_source, "copies were read from the slow disk");
-    let facts = cluster.state().last_destruction(tenant()).unwrap().clone();
+    let facts = cluster.state().evidence.last_destruction(tenant()).unwrap().clone();
     let (_, report) = facts.reports.iter().find(|(id, _)| *id == slow.id).expect("it has walked");
     assert_eq!(facts.outstanding().count(), 0);
     if victim.is_none() {

@@ -284,7 +284,7 @@ fn rule_4_a_drained_node_that_gets_an_old_disk_is_no_member_until_it_has_erased_
         node.crash(cluster, Crash::Kill);
         eventually("the eviction", || membership() == Membership::Evicted).await;
         node.start(cluster);
-        eventually("the erasure", || cluster.state().nodes[&node.id].unerased_since.is_none())
+        eventually("the erasure", || cluster.state().members[&node.id].unerased_since.is_none())
             .await;
 
         // Cut off from its peers, it cannot hand anything over, and so erases nothing.
@@ -294,7 +294,7 @@ fn rule_4_a_drained_node_that_gets_an_old_disk_is_no_member_until_it_has_erased_
         eventually("its start", || node.storage().is_some()).await;
         scene.reprotect().await;
         eventually("the destruction", || scene.is_destroyed()).await;
-        assert_eq!(cluster.state().destructions[&1].evicted, [node.id]);
+        assert_eq!(cluster.state().evidence.destructions()[&1].evicted, [node.id]);
         operator::change_node(cluster, node.id, NodeChange::Resume).await.unwrap();
         assert_eq!(membership(), Membership::Evicted);
         cluster.network.heal();
@@ -314,7 +314,8 @@ fn copies_that_become_readable_after_their_group_has_left_are_handed_over() {
         node.start(cluster);
         eventually("its start", || node.serving().is_some()).await;
         operator::change_node(cluster, node.id, NodeChange::Drain).await.unwrap();
-        eventually("the drain", || cluster.state().groups_kept_on(node.id).next().is_none()).await;
+        eventually("the drain", || cluster.state().view.groups_kept_on(node.id).next().is_none())
+            .await;
         sleep(Duration::from_secs(5)).await;
         node.drive.lock().files.fail_reads(false);
         scene.reprotect().await;
@@ -350,7 +351,8 @@ fn rule_10_a_copy_that_becomes_readable_during_an_offer_waits_for_the_next() {
         eventually("its start", || node.serving().is_some()).await;
         let store = node.storage().unwrap().store;
         operator::change_node(cluster, node.id, NodeChange::Drain).await.unwrap();
-        eventually("the drain", || cluster.state().groups_kept_on(node.id).next().is_none()).await;
+        eventually("the drain", || cluster.state().view.groups_kept_on(node.id).next().is_none())
+            .await;
         sleep(Duration::from_secs(5)).await;
         for member in peers.iter().chain(&others) {
             lose(member, &early).await;

@@ -227,8 +227,15 @@ fn a_job_is_certified_beside_any_one_sick_key_node_which_stays_a_member() {
                 scene.reprotect().await;
             }
             listed(&scene, sick, "in trouble", |info| !info.up || !info.troubles.is_empty()).await;
-            let issued =
-                || scene.cluster.state().destructions.values().find_map(|it| it.issued.clone());
+            let issued = || {
+                scene
+                    .cluster
+                    .state()
+                    .evidence
+                    .destructions()
+                    .values()
+                    .find_map(|it| it.issued.clone())
+            };
             eventually("the certificate", || issued().is_some()).await;
             assert_eq!(
                 issued().unwrap().unconfirmed.contains(&sick.id),
@@ -309,7 +316,7 @@ fn a_node_that_is_being_evicted_forgets_its_keys_and_gets_no_new_data() {
         let old = scene.put(&name(PLAIN_BUCKET, "old")).await;
         let (mut members, others) = scene.placement(old.group);
         // The range would take no writes if it had both the barred node and the one that is cut off.
-        let directory = scene.cluster.state().directory;
+        let directory = scene.cluster.state().placement.directory().clone();
         let range = directory.onward_from(&name(PLAIN_BUCKET, "old").position()).next().unwrap();
         members.sort_by_key(|member| range.voters.contains(&member.id));
         let (barred, gateway) = (&members[0], members[1].serving().unwrap());

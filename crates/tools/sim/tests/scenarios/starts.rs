@@ -118,7 +118,7 @@ fn nodes_on_bare_mount_points_get_no_lease_and_cost_no_disk() {
         pair.iter().zip(disks).for_each(|(node, disk)| _ = swap(node, disk));
         scene.come_to_rest().await;
         assert!(scene.nodes.iter().all(|node| has(node, &chunk)));
-        assert!(!cluster.state().nodes.values().any(|it| it.former_disks.any_since(Revision(0))));
+        assert!(!cluster.state().members.values().any(|it| it.former_disks.any_since(Revision(0))));
     });
 }
 
@@ -138,7 +138,7 @@ async fn expect_new_incarnation_with(scene: &Scene, path: &str, old: Option<Memo
     node.swap_drive(cluster, drive);
     node.start(cluster);
     eventually("a new incarnation", || incarnation() > before).await;
-    let former_disks = cluster.state().nodes[&node.id].former_disks.clone();
+    let former_disks = cluster.state().members[&node.id].former_disks.clone();
     assert!(former_disks.any_since(Revision(0)), "certificates would omit the other device");
     scene.come_to_rest().await;
 }
@@ -258,7 +258,7 @@ fn the_ranges_serve_unaided_after_a_power_cut_before_any_eviction() {
         scene.come_to_rest().await;
         let (state, view) = (cluster.state(), cluster.control.view());
         let first_key = Span::of_tenant(tenant()).start;
-        let voters = &state.directory.onward_from(&first_key).next().unwrap().voters;
+        let voters = &state.placement.directory().onward_from(&first_key).next().unwrap().voters;
         // Two that share a group, of which only the second is a voter.
         let idle = scene.nodes.iter().find(|node| !voters.contains(&node.id)).unwrap().id;
         let mut groups = view.groups.values().map(|group| Vec::from_iter(group.nodes()));
@@ -500,7 +500,7 @@ fn an_old_catalog_does_not_wait_for_a_voter_that_missed_a_split() {
         let old = node.drive.lock().image().whole();
         absent.crash(cluster, Crash::Kill);
         let has_missed_one = || {
-            let directory = cluster.state().directory;
+            let directory = cluster.state().placement.directory().clone();
             let mut ranges = directory.onward_from(&Position::default());
             ranges.any(|range| range.incarnations.contains(&NO_REPLICA))
         };

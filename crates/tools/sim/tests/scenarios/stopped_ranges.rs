@@ -27,7 +27,7 @@ async fn scene_of(nodes: u32) -> Scene {
 
 fn range(scene: &Scene) -> RangeDescriptor {
     let at = name(PLAIN_BUCKET, "before").position();
-    scene.cluster.state().directory.onward_from(&at).next().unwrap().clone()
+    scene.cluster.state().placement.directory().onward_from(&at).next().unwrap().clone()
 }
 
 fn voters(scene: &Scene) -> Vec<Arc<Node>> {

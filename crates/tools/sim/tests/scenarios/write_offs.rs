@@ -143,7 +143,7 @@ impl Loss {
     }
 
     fn is_erased(&self) -> bool {
-        self.scene.cluster.state().nodes[&self.holder.id].unerased_since.is_none()
+        self.scene.cluster.state().members[&self.holder.id].unerased_since.is_none()
     }
 
     async fn lose_on_members(&self) {
@@ -188,7 +188,7 @@ impl Loss {
         self.scene.reprotect().await;
         let state = || self.scene.cluster.state();
         eventually("the job's end", || state().jobs.is_empty()).await;
-        let orders = state().last_destruction(tenant()).unwrap().written_off.clone();
+        let orders = state().evidence.last_destruction(tenant()).unwrap().written_off.clone();
         orders.into_iter().flat_map(|order| order.chunks).collect()
     }
 }

@@ -17,13 +17,14 @@ impl Service {
     pub fn serve_addenda(self: &Arc<Self>) {
         self.handle(|service, _, ListAddenda { tenant, serial }| async move {
             let state = service.read().await?;
-            let all = &state.tenants[&state.tenant_named(&tenant)?].destructions;
+            let all = state.evidence.serials_of(state.tenant_named(&tenant)?);
             let chosen = all.iter().filter(|it| serial.is_none_or(|only| only == **it));
             Ok(chosen.flat_map(|serial| state.worded_addenda(*serial)).collect())
         });
         self.handle(|service, _, SignAddendum { serial, addendum }| async move {
             let is_known = service.replica.wait_until(|state| {
-                state.addenda_of(serial).len() >= addendum && !state.uncertified.contains(&serial)
+                state.evidence.addenda_of(serial).len() >= addendum
+                    && !state.evidence.uncertified().contains(&serial)
             });
             timeout(CATCH_UP_WAIT, is_known).await.ok()?;
             let all = service.replica.state().worded_addenda(serial);

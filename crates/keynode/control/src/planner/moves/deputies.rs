@@ -73,7 +73,7 @@ pub(in crate::planner) fn deputies_for_stragglers(
         if !is_of_use || group.moving.is_some() {
             continue;
         }
-        let bytes = bytes / state.groups_kept_on(from).count() as u64;
+        let bytes = bytes / state.view.groups_kept_on(from).count() as u64;
         let is_able = |node| {
             let spare_bytes = loads.get(&node).map_or(0, |load| spare_beside_clients(load));
             is_quick(node)
@@ -158,7 +158,7 @@ impl<'a> Appointer<'a> {
     ) -> Option<NodeId> {
         let Mover { state, zones, balance, .. } = &self.mover;
         let staying = without(group.nodes(), from);
-        let able = state.staying_disks().map(|(node, _)| node).filter(|&to| {
+        let able = state.view.staying_disks().map(|(node, _)| node).filter(|&to| {
             may_deputize(state, to)
                 && group.has_place_for(Move { from, to })
                 && !group.has_deputy_on(to)

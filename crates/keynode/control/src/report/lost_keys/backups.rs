@@ -30,7 +30,7 @@ impl Reporter {
 
     pub(super) fn backup_problems(&self) -> Vec<Blocker> {
         // No backup can be made until a restored control has heard the disks.
-        if self.state.awaits_disks() {
+        if self.state.view.awaits_disks() {
             return Vec::new();
         }
         let failing = self.kept_backups().filter_map(|(id, kept)| {
@@ -45,7 +45,7 @@ impl Reporter {
             );
             Some(self.on_node(id, "backup-failing", advice))
         });
-        let stale = self.state.backup_infos().into_iter().filter_map(|backup| {
+        let stale = self.state.backups.backup_infos(&self.state.keys, ).into_iter().filter_map(|backup| {
             let fault = fault(&backup).filter(|_| self.working_keeper(&backup).is_none())?;
             let place = quoted(&backup.place);
             Some(Blocker::new(
@@ -62,10 +62,10 @@ impl Reporter {
 
     /// The warnings.
     pub(in crate::report) fn missing_backup(&self) -> Vec<Blocker> {
-        if self.state.awaits_disks() {
+        if self.state.view.awaits_disks() {
             return Vec::new();
         }
-        let backups = self.state.backup_infos();
+        let backups = self.state.backups.backup_infos(&self.state.keys);
         let behind = backups.iter().filter_map(|backup| {
             let (place, fault) = (quoted(&backup.place), fault(backup)?);
             let advice = format!("The backup at {place} {fault}. The node is updating it.");
@@ -91,6 +91,9 @@ impl Reporter {
                  {folder} `keyfall backup create FOLDER --node CONFIG --backup-key FILE` on a voter's host."
             );
         }
-        self.state.has_keys_without_backup().then(|| Blocker::new("no-backup", advice))
+        self.state
+            .backups
+            .has_keys_without_backup(&self.state.keys)
+            .then(|| Blocker::new("no-backup", advice))
     }
 }

@@ -11,7 +11,7 @@ impl Reporter {
                       config the [kms] table again, and restart it. To do without a KMS, put \
                       `leave = true` in that table.";
         let unwrapped = self.state.view.key_nodes().filter(|(id, _)| {
-            let record = &self.state.nodes[id];
+            let record = &self.state.members[id];
             record.needs_kms && record.keys.kms_use == Some(KmsUse::None)
         });
         unwrapped.map(move |(id, _)| self.on_node(id, "kms-missing", advice))

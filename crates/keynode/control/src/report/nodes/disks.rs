@@ -33,7 +33,7 @@ impl Reporter {
 
     /// Why a drain or an eviction was refused.
     pub fn refusal_blockers(&self, addressee: NodeId, change: NodeChange) -> Vec<Blocker> {
-        let disks = self.state.members_meant_by(addressee);
+        let disks = self.state.view.members_meant_by(addressee);
         let drain_gaps = self.state.drain_gaps(&disks);
         if change == NodeChange::Drain && !drain_gaps.is_empty() {
             return self.explain_gaps(&drain_gaps);
@@ -55,7 +55,8 @@ impl Reporter {
             blockers.extend((!blockers.contains(blocker)).then(|| blocker.clone()));
         }
         // Only a node whose disks are all erased may be called drained.
-        let has_unerased = disks.iter().any(|it| self.state.nodes[&it.id].unerased_since.is_some());
+        let has_unerased =
+            disks.iter().any(|it| self.state.members[&it.id].unerased_since.is_some());
         let shown = state.filter(|state| *state != NodeState::Drained || !has_unerased);
         NodeInfo {
             name: self.state.view.nodes[&disks[0].id].node_name().into(),
@@ -90,8 +91,11 @@ impl Reporter {
 
     /// On nodes that run, since the count of nodes that are up does not show these.
     pub(super) fn disks_down(&self) -> Vec<Blocker> {
-        let down =
-            self.state.staying_storage().filter(|(id, disk)| !disk.up && self.is_down_alone(*id));
+        let down = self
+            .state
+            .view
+            .staying_storage()
+            .filter(|(id, disk)| !disk.up && self.is_down_alone(*id));
         let blockers = down.take(MOST_LISTED).map(|(id, disk)| {
             let advice = format!(
                 "This disk is down, though its node runs; the node's log says why. Mend or replace \

@@ -18,11 +18,11 @@ impl Reporter {
     /// Ranges that lack a majority, or whose restarted voters wait for a node that is down.
     pub(crate) fn ranges_without_quorum(&self) -> Option<Blocker> {
         let state = &self.state;
-        let answers = |node| state.is_up(node) && !self.takes_no_calls(node);
+        let answers = |node| state.view.is_up(node) && !self.takes_no_calls(node);
         let ranges = crate::rebuilds::voter_sets(state, &self.loads);
         let lacking: Vec<_> = ranges.filter(|range| !has_majority(range, answers)).collect();
         let voters = || lacking.iter().flat_map(|range| &range.voters).copied();
-        let standings = state.nodes.values().filter_map(|record| record.standing.as_ref());
+        let standings = state.members.values().filter_map(|record| record.standing.as_ref());
         let awaited = standings.flat_map(|standing| &standing.awaited).copied();
         let mut missed: BTreeSet<_> =
             awaited.chain(voters()).filter(|node| self.is_missed(*node)).collect();
@@ -61,28 +61,30 @@ impl Reporter {
     /// those that may only be rebooting.
     fn down_beside(&self, missed: &BTreeSet<NodeId>) -> (BTreeSet<NodeId>, BTreeSet<NodeId>) {
         let (state, settings) = (&self.state, &self.state.view.settings);
-        let shortest =
-            missed.iter().map(|node| state.unfit_for(*node).saturating_sub(settings.lease));
+        let shortest = missed.iter().map(|node| {
+            state.members.unfit_for(&state.clock, *node).saturating_sub(settings.lease)
+        });
         let long = shortest.fold(settings.evict_after, Ord::min);
         let started = state.view.gateways().filter(|(id, _)| !state.view.is_evicted(**id));
         let started = started.filter(|(_, node)| node.start > Start(0));
         let others =
             started.map(|(id, _)| *id).filter(|id| self.is_missed(*id) && !missed.contains(id));
-        others.partition(|id| state.unfit_for(*id) >= long)
+        others.partition(|id| state.members.unfit_for(&state.clock, *id) >= long)
     }
 
     /// A full voter may have fallen behind by more than it has space for.
     pub(super) fn needed_full_voters(&self) -> Option<Blocker> {
         let state = &self.state;
         let is_full = |node: NodeId| {
-            let standing = state.nodes.get(&node).and_then(|record| record.standing.as_ref());
+            let standing = state.members.get(&node).and_then(|record| record.standing.as_ref());
             standing.is_some_and(|it| it.is_full() || it.troubles.contains_key(&Work::CatalogSpace))
         };
-        let ranges = state.directory.onward_from(&Position::default()).filter(|range| {
-            has_majority(range, |node| state.is_up(node))
-                && !has_majority(range, |node| state.is_up(node) && !is_full(node))
-                && range.voters.iter().any(|node| self.is_missed(*node))
-        });
+        let ranges =
+            state.placement.directory().onward_from(&Position::default()).filter(|range| {
+                has_majority(range, |node| state.view.is_up(node))
+                    && !has_majority(range, |node| state.view.is_up(node) && !is_full(node))
+                    && range.voters.iter().any(|node| self.is_missed(*node))
+            });
         let ranges = Vec::from_iter(ranges);
         let voters = || ranges.iter().flat_map(|range| &range.voters).copied();
         let advice = format!(
@@ -90,7 +92,9 @@ impl Reporter {
              objects may fail, deletes too. Start {}, or give {} more disk space.",
             ranges.len(),
             self.listed(&voters().filter(|node| self.is_missed(*node)).collect()),
-            self.listed(&voters().filter(|node| state.is_up(*node) && is_full(*node)).collect()),
+            self.listed(
+                &voters().filter(|node| state.view.is_up(*node) && is_full(*node)).collect()
+            ),
         );
         (!ranges.is_empty()).then(|| Blocker::new("full-voter-needed", advice))
     }
@@ -102,7 +106,7 @@ impl Reporter {
 
     fn takes_no_calls(&self, node: NodeId) -> bool {
         let limp = self.state.view.condition(node).limp;
-        self.state.is_up(node) && limp.is_some_and(|limp| limp.symptom == Symptom::NoAnswers)
+        self.state.view.is_up(node) && limp.is_some_and(|limp| limp.symptom == Symptom::NoAnswers)
     }
 
     fn listed(&self, nodes: &BTreeSet<NodeId>) -> String {

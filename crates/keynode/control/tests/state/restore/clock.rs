@@ -21,7 +21,7 @@ struct Stopped {
 }
 
 fn stopped(world: &World) -> Stopped {
-    Stopped { reading: Some(world.state.steady_now()), view: world.state.view.clone() }
+    Stopped { reading: Some(world.state.clock.steady_now()), view: world.state.view.clone() }
 }
 
 fn hear(world: &mut World, id: u32, disk: &Stopped) {
@@ -71,12 +71,12 @@ fn a_disk_of_an_era_that_a_restore_did_not_hear_starts_only_under_a_clock_that_g
             restore_with(&mut world, &backup, 13, &last);
         }
         hear(&mut world, 11, &disk);
-        let ran = world.state.steady_now().since(then);
+        let ran = world.state.clock.steady_now().since(then);
         assert_eq!(ran, if has_reading { HOUR * 2 } else { HOUR }, "{is_restored_again}");
         let may_start =
             |world: &World| world.state.would_start(NodeId(11), &world.registration(11));
         assert!(!may_start(&world), "node 13 may still have a lease with the earlier clock");
-        world.pass(world.state.longest_lease());
+        world.pass(world.state.view.longest_lease());
         assert!(may_start(&world));
     }
 }
@@ -97,8 +97,8 @@ fn a_reading_from_before_a_setback_does_not_undo_it_in_the_next_restore() {
             world.change_node(11, NodeChange::Resume).unwrap();
         }
         hear(&mut world, 11, &after);
-        assert!(!world.state.awaits_disks());
-        let ran = world.state.steady_now().since(disk.reading.unwrap());
+        assert!(!world.state.view.awaits_disks());
+        let ran = world.state.clock.steady_now().since(disk.reading.unwrap());
         assert!(ran <= HOUR, "{ran:?}, {hears_it_late}");
     }
 }
@@ -112,7 +112,7 @@ fn a_late_disk_of_the_era_that_was_heard_leaves_the_clock_alone() {
     let late = stopped(&world);
     restore_with(&mut world, &backup, 13, &late);
     hear(&mut world, 11, &early);
-    assert_eq!(Some(world.state.steady_now()), late.reading);
+    assert_eq!(Some(world.state.clock.steady_now()), late.reading);
     world.start(11);
 }
 
@@ -123,7 +123,7 @@ fn two_restores_in_format_4_gain_no_time() {
         restore_twice(World::in_format(3, u32::MAX, keyfall_types::FormatVersion::V4));
     world.pass(HOUR * 2);
     hear(&mut world, 11, &disk);
-    let ran = world.state.steady_now().since(disk.reading.unwrap());
+    let ran = world.state.clock.steady_now().since(disk.reading.unwrap());
     assert!(ran <= HOUR * 2, "open bug: second-restore-moves-clock");
 }
 
@@ -134,5 +134,5 @@ fn two_restores_in_format_4_gain_no_time_for_a_disk_that_comes_after_the_upgrade
     world.raise_to_newest_format();
     world.pass(HOUR * 2);
     hear(&mut world, 11, &disk);
-    assert_eq!(world.state.steady_now().since(disk.reading.unwrap()), HOUR * 2);
+    assert_eq!(world.state.clock.steady_now().since(disk.reading.unwrap()), HOUR * 2);
 }

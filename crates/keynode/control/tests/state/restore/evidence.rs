@@ -41,7 +41,7 @@ pub fn start_learner(world: &mut World) {
 
 /// Each certificate's versions, its job, and the job whose list and count it has.
 fn certificates(world: &World) -> Vec<(Vec<u32>, u64, Option<u64>)> {
-    let all = world.state.destructions.values().map(|facts| {
+    let all = world.state.evidence.destructions().values().map(|facts| {
         assert_eq!(facts.list.is_some(), facts.proof.counts.exposed_versions.is_some());
         let versions = facts.versions.iter().map(|version| version.0).collect();
         (versions, facts.job.0, facts.list.as_ref().map(|list| list.exposure.job.0))
@@ -119,7 +119,12 @@ fn a_version_that_was_made_and_destroyed_since_the_backup_keeps_its_fingerprint_
         restore_and_start(&mut world, &backup);
         assert_eq!(facts(&world), before);
         assert_eq!(keys(&world.state, TENANT).len(), 3);
-        assert!(world.state.has_destroyed(TENANT, KeyVersion(2), fingerprint));
+        assert!(world.state.keys.has_destroyed(
+            &world.state.view,
+            TENANT,
+            KeyVersion(2),
+            fingerprint
+        ));
     }
 }
 
@@ -135,7 +140,7 @@ fn a_destruction_that_the_backup_has_uncertified_gets_a_new_serial_whatever_the_
     (11..14).for_each(|id| _ = world.start(id));
     let again = certify(&mut world);
     assert!(again.serial > 1 << 20 && certificate(&world.state, 1).is_none());
-    assert_eq!(world.state.tenants[&TENANT].destructions, [again.serial]);
+    assert_eq!(world.state.evidence.serials_of(TENANT), [again.serial]);
 }
 
 #[test]
@@ -178,7 +183,11 @@ fn only_a_volume_that_is_known_to_be_the_same_is_called_erased_after_a_restore()
         }
         restore_and_start(&mut world, &backup);
         start_learner(&mut world);
-        assert_eq!(world.state.addenda_of(serial).is_empty(), is_swapped, "format {format}");
+        assert_eq!(
+            world.state.evidence.addenda_of(serial).is_empty(),
+            is_swapped,
+            "format {format}"
+        );
     }
 }
 

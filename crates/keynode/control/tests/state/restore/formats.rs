@@ -17,7 +17,11 @@ fn upgrade(world: &mut World, to: FormatVersion) {
 }
 
 fn has_list(world: &World, serial: u64) -> bool {
-    world.state.exposure_list(TENANT, Some(serial)).is_ok()
+    world
+        .state
+        .evidence
+        .exposure_list(&world.state.view, &world.state.keys, TENANT, Some(serial))
+        .is_ok()
 }
 
 #[test]
@@ -29,7 +33,13 @@ fn a_restore_of_a_backup_of_format_4_keeps_the_last_jobs_list() {
     let backup = world.state.clone().in_newest_format();
     restore_and_start(&mut world, &backup);
     reprotect(&mut world);
-    let job = world.state.exposure_list(TENANT, Some(1)).unwrap().exposure.job;
+    let job = world
+        .state
+        .evidence
+        .exposure_list(&world.state.view, &world.state.keys, TENANT, Some(1))
+        .unwrap()
+        .exposure
+        .job;
     assert!(world.state.view.keeps_list(TENANT, job));
 }
 

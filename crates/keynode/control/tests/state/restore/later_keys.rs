@@ -55,7 +55,7 @@ fn the_certificate_of_a_key_from_after_the_backup_names_the_voters_lost_disks() 
     let mut named_for_next_key = || {
         reprotect(&mut world);
         world.prove();
-        world.state.destructions.get_max().unwrap().1.disks_replaced.clone()
+        world.state.evidence.destructions().get_max().unwrap().1.disks_replaced.clone()
     };
     assert_eq!(named_for_next_key(), [1, 2, 3].map(NodeId));
     assert_eq!(named_for_next_key(), []);
@@ -67,7 +67,7 @@ fn a_lost_access_key_whose_id_was_made_again_is_revoked() {
     let backup = world.state.clone();
     world.add_access_key(TENANT, "LATER").unwrap();
     restore_and_start(&mut world, &backup);
-    assert!(world.state.has_ended_access_key(TENANT, "LATER"));
+    assert!(world.state.access.has_ended_access_key(&world.state.view, TENANT, "LATER"));
     world.add_access_key(TENANT, "LATER").unwrap();
     let access_key = "LATER".into();
     world.apply(Command::RevokeAccessKey { order: order(), tenant: TENANT, access_key }).unwrap();
@@ -80,9 +80,9 @@ fn a_node_that_starts_once_a_restored_control_serves_does_not_move_its_steady_cl
     let mut world = World::new(3);
     let backup = world.state.clone();
     restore_and_start(&mut world, &backup);
-    let before = world.state.steady_now();
+    let before = world.state.clock.steady_now();
     world.state.resume_clock(Start(0), before.plus(Duration::from_hours(1)));
-    assert_eq!(world.state.steady_now(), before);
+    assert_eq!(world.state.clock.steady_now(), before);
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn a_disk_that_registered_before_format_4_brings_its_clock_though_it_notes_no_er
     let mut backup = world.state.clone();
     backup.view.format = FormatVersion::V4;
     world.lose_control(&backup);
-    let reading = world.state.steady_now().plus(Duration::from_hours(1));
+    let reading = world.state.clock.steady_now().plus(Duration::from_hours(1));
     world.state.resume_clock(era, reading);
-    assert_eq!((era, world.state.steady_now()), (Start(0), reading));
+    assert_eq!((era, world.state.clock.steady_now()), (Start(0), reading));
 }

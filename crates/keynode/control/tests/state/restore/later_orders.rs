@@ -106,7 +106,7 @@ impl Run {
             }
             kind => self.change_a_node(kind),
         }
-        for (id, job) in &self.world.state.jobs {
+        for (id, job) in self.world.state.jobs.iter() {
             let is_new = view.tenants[id].job.is_none();
             assert!(!is_new || !self.jobs.contains_key(&job.id), "job {} began twice", job.id);
         }
@@ -117,7 +117,8 @@ impl Run {
         let (world, random) = (&mut self.world, &mut self.random);
         let view = world.state.view.clone();
         let node = *self.views.keys().choose(random).unwrap();
-        let has_another = world.state.staying_storage().filter(|(_, node)| node.up).count() > 1;
+        let has_another =
+            world.state.view.staying_storage().filter(|(_, node)| node.up).count() > 1;
         match kind {
             11 if has_another => world.kill(node),
             12 => {
@@ -136,7 +137,7 @@ impl Run {
                 _ = world.change_node(node, NodeChange::Resume);
                 _ = world.apply(Command::DiskErased(NodeId(node), incarnation));
             }
-            15 if world.state.storage_members().all(|(_, node)| node.up) => {
+            15 if world.state.view.storage_members().all(|(_, node)| node.up) => {
                 world.finish_departures()
             }
             16 => _ = start_key_node(world, LATER_KEY_NODES.into_iter().choose(random).unwrap()),
@@ -151,6 +152,7 @@ impl Run {
             }
             18 if world
                 .state
+                .view
                 .storage_members()
                 .all(|(_, it)| it.up && it.membership == Membership::Member)
                 && !view.is_evicted(NodeId(node)) =>
@@ -165,7 +167,7 @@ impl Run {
 
     fn observe(&mut self) {
         let state = &self.world.state;
-        for (id, _) in state.storage_members().filter(|(_, node)| node.up) {
+        for (id, _) in state.view.storage_members().filter(|(_, node)| node.up) {
             self.views.insert(id.0, state.view.clone());
         }
         for (id, tenant) in &state.view.tenants {
@@ -174,10 +176,10 @@ impl Run {
                 assert_eq!(*first, key.fingerprint, "version {version} went to a second key");
             }
         }
-        for (id, job) in &state.jobs {
+        for (id, job) in state.jobs.iter() {
             assert_eq!(self.jobs.entry(job.id).or_insert(*id), id, "job {}", job.id);
         }
-        for (serial, facts) in &state.destructions {
+        for (serial, facts) in state.evidence.destructions() {
             let this = (facts.tenant, facts.revision);
             assert_eq!(*self.serials.entry(*serial).or_insert(this), this, "serial {serial}");
             self.destroyed.extend(facts.versions.iter().map(|version| (facts.tenant, *version)));
@@ -204,11 +206,18 @@ impl Run {
                 self.world.answer(*id, self.world.state.news_in(memory));
                 unheard.retain(|other| other != id);
             }
-            if !self.world.state.awaits_disks() {
+            if !self.world.state.view.awaits_disks() {
                 assert_covers(&self.world.state, &lost, backup);
             }
         }
-        assert!(!self.world.state.awaits_disks(), "{:?}", self.world.state.awaited_disks());
+        assert!(
+            !self.world.state.view.awaits_disks(),
+            "{:?}",
+            self.world
+                .state
+                .recovery
+                .awaited_disks(&self.world.state.view, &self.world.state.members,)
+        );
         for id in nodes.into_iter().filter(|id| !lost.view.is_evicted(NodeId(*id))) {
             let started = self.world.start(id);
             assert_eq!(started.disk.incarnation, lost.view.nodes[&NodeId(id)].incarnation);
@@ -251,7 +260,7 @@ fn prove_every_job(world: &mut World) {
         world.renew(node, reports, None);
     }
     world.pass_surveys();
-    let serials = world.state.uncertified.iter().copied().collect();
+    let serials = world.state.evidence.uncertified().iter().copied().collect();
     world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
 }
 

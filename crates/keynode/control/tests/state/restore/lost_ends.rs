@@ -18,13 +18,17 @@ const DATE: u64 = 1_800_000_000_000;
 /// Control goes back to `earlier`, and notices a gap in its terms at this date.
 fn lose_all_since(world: &mut World, earlier: &State, date: u64) {
     (world.state, world.now) = (earlier.clone(), Timestamp(date));
-    world.state.enter_term(earlier.term + (1 << 20), world.now);
+    world.state.enter_term(earlier.recovery.term() + (1 << 20), world.now);
     world.copy = world.state.view.clone();
 }
 
 /// What the leader does as a node with this stored view asks to start.
 fn show(world: &mut World, id: u32, view: &ClusterView) {
-    let known = world.state.may_have_forgotten_view_of(NodeId(id));
+    let known = world.state.recovery.may_have_forgotten_view_of(
+        &world.state.view,
+        &world.state.members,
+        NodeId(id),
+    );
     let is_read = known.is_some_and(|known| view.revision > known);
     if let Some(shown) = world.state.loss_shown_by(world.disks[&id], view).filter(|_| is_read) {
         world.apply(Command::ShowRevision(shown)).unwrap();
@@ -78,7 +82,7 @@ fn nodes_start_after_a_second_loss_that_takes_the_first_recall_whatever_the_date
             assert!(world.state.view.revision > lost.revision);
             assert!(world.state.view.nodes[&NodeId(11)].start > lost.nodes[&NodeId(11)].start);
         }
-        assert!(world.state.view.access_keys.is_empty() && !world.state.awaits_disks());
+        assert!(world.state.view.access_keys.is_empty() && !world.state.view.awaits_disks());
     }
 }
 
@@ -156,7 +160,10 @@ fn a_late_recall_withdraws_lost_credentials_and_keeps_later_ones() {
     show_and_start(&mut world, &[11], &lost);
     assert_eq!(Vec::from_iter(world.state.view.access_keys.keys()), ["SINCE"]);
     assert_eq!(world.state.view.admins["dana"], None);
-    assert_eq!((world.key_states(), world.state.awaits_disks()), (vec![Revoked, Active], false));
+    assert_eq!(
+        (world.key_states(), world.state.view.awaits_disks()),
+        (vec![Revoked, Active], false)
+    );
 }
 
 #[test]
@@ -169,12 +176,14 @@ fn after_a_late_recall_a_new_key_still_waits_for_the_nodes_that_are_unheard() {
         world.change_keys(order(), keyfall_control::state::KeyOrder::Rotate).unwrap();
     });
     show_and_start(&mut world, &[11, 12], &halfway);
-    let Err(ControlError::Blocked(blockers)) = world.state.check_key_numbers() else {
+    let Err(ControlError::Blocked(blockers)) =
+        world.state.recovery.check_key_numbers(&world.state.view, &world.state.members)
+    else {
         panic!("version 3 may go to a second key")
     };
     assert_eq!(Vec::from_iter(blockers.iter().flat_map(|it| &it.node)), ["node-13"]);
     show_and_start(&mut world, &[13], &lost);
-    world.state.check_key_numbers().unwrap();
+    world.state.recovery.check_key_numbers(&world.state.view, &world.state.members).unwrap();
     assert_eq!(world.key_states().len(), 3);
 }
 
@@ -196,7 +205,7 @@ fn after_a_late_recall_a_proof_covers_the_nodes_and_disks_of_the_lost_part() {
     show_and_start(&mut world, &[14], &lost);
     world.prove();
     assert_eq!(world.key_states(), [Destroyed, Active]);
-    let facts = &world.state.destructions.get_max().unwrap().1;
+    let facts = &world.state.evidence.destructions().get_max().unwrap().1;
     assert_eq!(facts.disks_replaced, [NodeId(13)]);
     assert!(world.state.view.key_nodes().any(|(id, _)| id == NodeId(4)));
 }
@@ -246,7 +255,10 @@ fn rule_15_a_late_recall_keeps_groups_whole_and_doubts_the_halves_that_moved() {
         world.finish_group_moves();
     });
     show_and_start(&mut world, &[11, 12, 13, 14], &lost);
-    assert!(world.state.view.groups.keys().eq(before.keys()) && world.state.cohorts.len() == 1);
+    assert!(
+        world.state.view.groups.keys().eq(before.keys())
+            && world.state.placement.cohorts().len() == 1
+    );
     let moved = lost.groups.iter().filter(|(_, half)| half.has_member(NodeId(15)));
     let moved = Some(moved.map(|(id, _)| *id).collect());
     assert!(world.state.view.surveys.values().any(|survey| survey.groups == moved));
@@ -273,7 +285,10 @@ fn a_late_recall_names_lost_settings_and_quotas_until_they_are_set_again() {
         ["`keyfall settings set trust_syncs=true`", "`keyfall tenant quota acme --bytes 500`"];
     let named = |world: &World| steps.map(|step| advice(world).contains(step));
     assert_eq!(named(&world), [true, true]);
-    assert_eq!(world.state.unrecorded.iter().filter(|it| it.action == "lost-order").count(), 2);
+    assert_eq!(
+        world.state.audit.unrecorded().iter().filter(|it| it.action == "lost-order").count(),
+        2
+    );
     administer(&mut world, quota());
     assert_eq!(named(&world), [true, false]);
     administer(&mut world, Administration::Settings(size(2000)));

@@ -50,7 +50,7 @@ fn rule_14_no_node_starts_until_the_one_that_alone_knows_of_a_revocation_is_hear
     assert!(has_problem(&world, "node-down", "node-13"));
     world.answer(13, after);
     assert_eq!(world.key_states(), [Revoked, Active]);
-    assert!(!world.state.awaits_disks());
+    assert!(!world.state.view.awaits_disks());
     world.start(11);
 }
 
@@ -99,7 +99,10 @@ fn empty_directories_hold_clients_and_orders_back_until_their_disks_return_or_ar
         way_on(&mut world, own);
         assert!(!world.state.view.restoration.awaits_disks);
         world.revoke();
-        assert_eq!(world.state.nodes_with_unheard_keys(), []);
+        assert_eq!(
+            world.state.members.nodes_with_unheard_keys(&world.state.view, &world.state.recovery,),
+            []
+        );
     }
 }
 
@@ -113,7 +116,10 @@ fn a_version_that_was_destroyed_after_the_backup_is_destroyed_again() {
     restore_and_start(&mut world, &backup);
     world.prove();
     assert_eq!(world.key_states(), [Destroyed, Active]);
-    assert!(world.state.destructions.keys().all(|serial| *serial > 1), "a serial was used again");
+    assert!(
+        world.state.evidence.destructions().keys().all(|serial| *serial > 1),
+        "a serial was used again"
+    );
 }
 
 #[test]
@@ -174,7 +180,7 @@ fn holder_after_restore(later: &[TenantId]) -> TenantId {
         (11..14).for_each(|node| assert!(world.renew(node, vec![report.clone()], None)));
         world.report_keys(&KEY_NODES);
         world.pass_surveys();
-        let serials = world.state.uncertified.iter().copied().collect();
+        let serials = world.state.evidence.uncertified().iter().copied().collect();
         world.apply(Command::Certify { serials, heads: Vec::new() }).unwrap();
         let (name, access_key) = ("acme".into(), "LATER".into());
         let fingerprint = Fingerprint([0xa; 16]);
@@ -362,9 +368,9 @@ fn nodes_that_joined_after_the_backup_hold_up_a_proof_or_are_named_in_its_certif
     assert_eq!(world.state.destruction_gaps(TENANT), [Gap::DiskUnreported(NodeId(14))]);
     world.start(14);
     world.prove();
-    let serial = *world.state.uncertified.get_min().unwrap();
+    let serial = *world.state.evidence.uncertified().get_min().unwrap();
     world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
-    let issued = world.state.destructions[&serial].issued.as_ref().unwrap();
+    let issued = world.state.evidence.destructions()[&serial].issued.as_ref().unwrap();
     assert!(issued.unconfirmed.contains(&NodeId(4)));
 }
 
@@ -460,7 +466,7 @@ fn backup_of_cut_off_leader(world: &mut World, in_vain: impl FnOnce(&mut World))
     in_vain(world);
     let mut backup = std::mem::replace(&mut world.state, committed);
     world.copy = copy;
-    backup.distrust_changes_since(&world.state.view);
+    backup.recovery.distrust_changes_since(&backup.view, &world.state.view);
     backup
 }
 
@@ -484,12 +490,14 @@ fn a_key_that_a_cut_off_leader_made_in_vain_gives_its_number_to_the_one_that_dis
         if witness == "a disk that is late" {
             let own = world.disks.remove(&13).unwrap();
             world.answer(13, Memory::default());
-            assert!(world.state.is_gathering() && has_problem(&world, "other-disk", "node-13"));
+            assert!(
+                world.state.recovery.is_gathering() && has_problem(&world, "other-disk", "node-13")
+            );
             world.disks.insert(13, own);
         }
         world.answer(13, world.state.news_in(after));
         let key = world.state.view.tenants[&TENANT].live_keys[&KeyVersion(2)];
-        assert_eq!((key.fingerprint, world.state.awaits_disks()), (real, false), "{witness}");
+        assert_eq!((key.fingerprint, world.state.view.awaits_disks()), (real, false), "{witness}");
     }
 }
 
@@ -512,7 +520,7 @@ fn a_newer_backups_key_takes_its_number_back_though_disks_have_no_fingerprints()
     (11..14).for_each(|id| {
         world.answer(id, Memory { traces: Clone::clone(&traces), ..Memory::default() })
     });
-    assert!(!world.state.awaits_disks() && has_problem(&world, "key-in-doubt", ""));
+    assert!(!world.state.view.awaits_disks() && has_problem(&world, "key-in-doubt", ""));
     let (revision, committed) = (world.state.view.revision, vec![(TENANT, KeyVersion(2), real)]);
     let (lacking, unidentified) = Default::default();
     let gaps = Some(KeyGaps { revision, lacking, unerased: None, unidentified, committed });
@@ -536,7 +544,7 @@ fn a_key_stays_unverified_through_a_rotation_and_a_second_restore() {
     let last = memory(&world);
     world.lose_control(&backup);
     (11..14).for_each(|id| world.answer(id, last.clone()));
-    assert!(!world.state.awaits_disks());
+    assert!(!world.state.view.awaits_disks());
     assert!(world.state.view.restoration.is_key_unverified(TENANT, KeyVersion(2)));
 }
 
@@ -562,7 +570,7 @@ fn a_key_from_the_end_of_an_offline_backups_log_stays_unless_a_disk_knows_anothe
         let last = if is_known { memory(&world) } else { before };
         world.lose_control(&backup);
         (11..14).for_each(|id| world.answer(id, world.state.news_in(last.clone())));
-        assert!(!world.state.awaits_disks());
+        assert!(!world.state.view.awaits_disks());
         // Data may be under it by now.
         let used = [(KeyVersion(2), Some(Fingerprint([0xb; 16])))].into();
         let traces = [(TENANT, KeyTraces { used, ..KeyTraces::default() })].into();

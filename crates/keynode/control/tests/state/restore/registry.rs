@@ -18,7 +18,7 @@ use crate::world::*;
 pub fn certify(world: &mut World) -> Certificate {
     world.prove();
     world.report_keys(&KEY_NODES);
-    let serial = *world.state.uncertified.get_max().unwrap();
+    let serial = *world.state.evidence.uncertified().get_max().unwrap();
     world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
     certificate(&world.state, serial).unwrap()
 }
@@ -108,7 +108,7 @@ fn a_certificate_after_a_restore_has_the_true_revocation_or_says_that_it_is_unkn
             false => ("unknown", world.now, true),
         };
         assert_eq!((&*version.revoked_by, version.revoked_at, says_so), expected);
-        let made = world.state.tenants[&TENANT].active();
+        let made = world.state.keys.tenants()[&TENANT].active();
         assert_eq!((made.created_at, made.is_creation_undated), (expected.1, !has_view));
     }
 }
@@ -128,7 +128,7 @@ fn every_lasting_mark_of_a_node_comes_back() {
     assert!(last.is_news_to(NodeId(11), &world.state.view));
     world.lose_control(&backup);
     (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
-    assert!(!world.state.awaits_disks());
+    assert!(!world.state.view.awaits_disks());
     for (id, node) in last.nodes.iter().filter(|(_, node)| node.kind == NodeKind::Storage) {
         assert_eq!(world.state.view.nodes[id].lasting(), node.lasting());
         assert_eq!(world.state.view.condition(*id), last.condition(*id), "node {id}");

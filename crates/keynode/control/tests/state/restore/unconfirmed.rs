@@ -42,7 +42,7 @@ fn no_storage_node_starts_and_no_right_is_given_until_the_operator_confirms() {
     administer(&mut world, remove("dana")).unwrap();
     world.change_node(14, NodeChange::Evict).unwrap();
     confirm(&mut world).unwrap();
-    assert!(!world.state.awaits_disks() && may_start(&world, 11));
+    assert!(!world.state.view.awaits_disks() && may_start(&world, 11));
     assert!(world.state.view.is_denied_keys(NodeId(14)));
 }
 
@@ -54,10 +54,14 @@ fn a_credential_key_that_may_have_been_replaced_is_replaced_once() {
     world.lose_control(&backup_of(&world));
     [11, 12, 13].into_iter().for_each(|id| world.answer(id, Memory::default()));
     confirm(&mut world).unwrap();
-    let next = world.state.due_cluster_key().expect("the backup's key stays in use");
+    let next = world
+        .state
+        .keys
+        .due_cluster_key(&world.state.view, &world.state.recovery)
+        .expect("the backup's key stays in use");
     world.apply(Command::Keys(KeyCommand::AddClusterKey(next, Fingerprint([2; 16])))).unwrap();
     _ = confirm(&mut world);
-    assert_eq!(world.state.due_cluster_key(), None);
+    assert_eq!(world.state.keys.due_cluster_key(&world.state.view, &world.state.recovery,), None);
 }
 
 #[test]
@@ -69,7 +73,7 @@ fn a_later_view_needs_no_confirmation() {
     world.lose_control(&backup);
     [11, 12].into_iter().for_each(|id| world.answer(id, Memory::default()));
     world.answer(13, later);
-    assert!(!world.state.awaits_disks() && world.state.view.restoration.confirmer.is_none());
+    assert!(!world.state.view.awaits_disks() && world.state.view.restoration.confirmer.is_none());
 }
 
 #[test]
@@ -156,7 +160,7 @@ fn a_certificate_says_that_a_restore_before_format_4_may_not_know_every_disk() {
         world.reprotect();
         world.prove();
         world.report_keys(&KEY_NODES);
-        let serial = *world.state.destructions.keys().next_back().unwrap();
+        let serial = *world.state.evidence.destructions().keys().next_back().unwrap();
         world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
         let certificate = keyfall_control::report::certificate(&world.state, serial).unwrap();
         certificate.not_scanned.iter().any(|what| what.contains("joined after"))

@@ -32,7 +32,7 @@ fn first_zone(scene: &Scene) -> (Vec<Arc<Node>>, Vec<Arc<Node>>) {
 
 fn voters_of_a_range(scene: &Scene) -> Vec<Arc<Node>> {
     let start = keyfall_proto::catalog::Span::of_tenant(crate::scene::tenant()).start;
-    let directory = scene.cluster.state().directory;
+    let directory = scene.cluster.state().placement.directory().clone();
     let range = directory.onward_from(&start).next().unwrap();
     range.voters.iter().map(|id| scene.cluster.node(*id)).collect()
 }

@@ -1,0 +1,191 @@
+//! The questions that control and its planner answer from the view alone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyfall_types::{FormatVersion, GroupId, KeyVersion, NodeId, Revision, Start, TenantId};
+
+use super::{
+    ClusterView, Code, Group, Membership, Node, NodeKind, Stolen, Tenant, Theft, count_nodes,
+};
+use crate::control::{ControlError, ControlResult};
+use crate::keys::CREDENTIAL_KEY;
+
+/// No disk has this number. In an order it stands for all the disks that the node has as the order is
+/// applied, so none can join in between.
+pub const EVERY_DISK: u8 = u8::MAX;
+
+impl ClusterView {
+    /// The nodes of these names, and the members of these zones.
+    pub fn nodes_meant(
+        &self,
+        names: &[String],
+        zones: &[String],
+    ) -> ControlResult<BTreeSet<NodeId>> {
+        if names.is_empty() && zones.is_empty() {
+            return Err(ControlError::Invalid("name a node or a zone".into()));
+        }
+        let mut meant = BTreeSet::new();
+        for name in names {
+            meant.extend(self.members_meant_by(self.addressee(name)?));
+        }
+        for zone in zones {
+            let mut nodes = self.nodes.iter().filter(|(_, node)| node.zone == *zone).peekable();
+            if nodes.peek().is_none() {
+                let why = format!("no node is in the zone {zone:?}; see `keyfall node list`");
+                return Err(ControlError::NotFound(why));
+            }
+            meant.extend(nodes.map(|(id, _)| *id).filter(|id| !self.is_evicted(*id)));
+        }
+        Ok(meant)
+    }
+
+    /// A key voter that is abandoned, and has yet to be evicted.
+    pub fn abandoned_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.key_voters().filter(|id| self.is_abandoned(*id))
+    }
+
+    /// Whether a restored control would wait for this node's disk.
+    pub fn would_be_asked(&self, id: NodeId) -> bool {
+        let is_storage = self.nodes.get(&id).is_some_and(|it| it.kind == NodeKind::Storage);
+        is_storage && !self.is_denied_keys(id)
+    }
+
+    pub fn check_release(&self, reads: FormatVersion) -> ControlResult<()> {
+        let format = self.format;
+        if reads < format {
+            return Err(ControlError::Invalid(format!(
+                "the cluster has format version {format}, but this release reads only {reads}; \
+                 upgrade Keyfall on this node"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whom an order for `name` is for: one member, or every disk of a node.
+    pub fn addressee(&self, name: &str) -> ControlResult<NodeId> {
+        let id = self.node_named(name)?;
+        Ok(if self.nodes[&id].name == name { id } else { id.with_disk(EVERY_DISK) })
+    }
+
+    pub fn members_meant_by(&self, addressee: NodeId) -> Vec<NodeId> {
+        match addressee.disk() {
+            EVERY_DISK => self.disks_beside(addressee).collect(),
+            _ => vec![addressee],
+        }
+    }
+
+    /// The members that may be given groups.
+    pub fn staying_disks(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.staying_storage().filter(|(id, _)| !self.condition(*id).catalog_only)
+    }
+
+    /// Over how many nodes both groups and ranges could be spread, if these disks were `gone` too.
+    pub fn count_staying_nodes(&self, gone: &[NodeId]) -> usize {
+        let other = |(id, _)| (!gone.contains(&id)).then_some(id);
+        let for_groups = count_nodes(self.staying_disks().filter_map(other));
+        for_groups.min(self.staying_nodes().filter_map(other).count())
+    }
+
+    /// The members that may be given ranges.
+    pub fn staying_nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.staying_storage().filter(|(id, _)| !id.is_further_disk())
+    }
+
+    pub fn groups_kept_on(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
+        let groups = self.groups.iter().map(|(id, group)| (*id, group));
+        groups.filter(move |(_, group)| group.is_kept_on(node))
+    }
+
+    pub fn next_group(&self, code: Code) -> GroupId {
+        self.origins(code).map_or(code.group_ids().start, |it| GroupId(it.end() + 1))
+    }
+
+    /// The seats of the largest group, which is the fewest nodes that must stay.
+    pub fn most_seats(&self) -> usize {
+        self.codes().max().unwrap_or_default().seats()
+    }
+
+    pub fn open_thefts(&self) -> impl Iterator<Item = (u64, &Theft)> {
+        self.thefts.iter().filter(|(_, it)| it.is_open()).map(|(number, it)| (*number, &**it))
+    }
+
+    pub fn name_of_stolen<'a>(&'a self, stolen: &'a Stolen) -> &'a str {
+        match stolen {
+            Stolen::Backup(place) => place,
+            Stolen::KeyNode(id) | Stolen::StorageNode(id) => {
+                self.nodes.get(id).map_or("a node that a restore has lost", |it| it.node_name())
+            }
+        }
+    }
+
+    pub fn stolen_disks(&self, theft: &Theft) -> Vec<NodeId> {
+        theft.stolen().node().into_iter().flat_map(|id| self.disks_beside(id)).collect()
+    }
+
+    pub fn token_names(&self) -> impl Iterator<Item = &str> {
+        self.admins.iter().filter(|(_, entry)| entry.is_some()).map(|it| &**it.0)
+    }
+
+    pub fn has_voters(&self, voters: &BTreeSet<NodeId>) -> bool {
+        self.key_voters().eq(voters.iter().copied())
+    }
+
+    /// The next version of the key that S3 secrets derive from. `None` until the first is made.
+    pub fn next_credential_key(&self) -> Option<(TenantId, KeyVersion)> {
+        self.credential_key?;
+        Some((CREDENTIAL_KEY.0, self.credential_version().next()))
+    }
+
+    /// Whether new access keys would be at risk too.
+    pub fn is_credential_key_leaked(&self) -> bool {
+        self.leaked_credential_version >= Some(self.credential_version())
+    }
+
+    /// The revision that the running command makes, if it changes the view.
+    pub fn next_revision(&self) -> Revision {
+        self.revision.next()
+    }
+
+    pub fn node_named(&self, name: &str) -> ControlResult<NodeId> {
+        let found = self.nodes.iter().find(|(_, node)| node.goes_by(name));
+        found.map(|(id, _)| *id).ok_or_else(|| {
+            ControlError::NotFound(format!("no node is named {name:?}; see `keyfall node list`"))
+        })
+    }
+
+    /// The storage nodes whose disks a proof must cover: all but the evicted.
+    pub fn storage_members(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().map(|(id, node)| (*id, node)).filter(|(_, node)| {
+            node.kind == NodeKind::Storage && node.membership != Membership::Evicted
+        })
+    }
+
+    /// The storage nodes that may be given groups and ranges.
+    pub fn staying_storage(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.storage_members().filter(|(_, node)| node.membership == Membership::Member)
+    }
+
+    /// With 2% added, for clocks that run at different rates.
+    pub fn longest_lease(&self) -> Duration {
+        self.settings.lease * 51 / 50
+    }
+
+    /// What a node said longer ago than this no longer shows it as settled.
+    pub fn longest_silence(&self) -> Duration {
+        self.settings.lease * 3 / 5
+    }
+
+    pub fn is_present_start(&self, id: NodeId, start: Start) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.start == start)
+    }
+
+    pub fn awaits_disks(&self) -> bool {
+        self.restoration.awaits_disks
+    }
+
+    pub fn tenant_mut(&mut self, id: TenantId) -> &mut Tenant {
+        Arc::make_mut(&mut self.tenants[&id])
+    }
+}

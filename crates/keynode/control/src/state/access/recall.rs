@@ -1,0 +1,65 @@
+//! After a restore, a disk's view can withdraw a credential, but never grants one.
+
+use keyfall_proto::view::{AccessKey, ClusterView};
+use keyfall_types::FormatVersion;
+
+use super::Access;
+use super::tokens::set_admin;
+use crate::state::audit::About;
+use crate::state::context::Context;
+use crate::state::{CLUSTER_ACTOR, Recovery, by_cluster};
+
+impl Access {
+    pub(in crate::state) fn withdraw_credentials(
+        &mut self,
+        cx: &mut Context,
+        recovery: &Recovery,
+        later: &ClusterView,
+        source: &str,
+    ) {
+        let order = by_cluster();
+        let waits = cx.view.awaits_disks();
+        let mut valid = later.restoration.lost_access_keys.clone();
+        valid.extend(later.access_keys.iter().map(|(id, key)| (id.clone(), key.tenant)));
+        for (id, key) in cx.view.access_keys.clone() {
+            // One whose rights have changed is withdrawn too. Disks store no salts.
+            let is_changed = later.access_keys.get(&id).is_some_and(|theirs| {
+                cx.view.format >= FormatVersion::V5
+                    && key != AccessKey { salt: key.salt, ..theirs.clone() }
+            });
+            if (valid.remove(&id).is_none() || is_changed)
+                && (waits || recovery.had_access_key(&id))
+            {
+                _ = self.revoke_access_key(cx, &order, key.tenant, &id);
+            }
+        }
+        let lost = &mut cx.view.restoration.lost_access_keys;
+        // One that is missing here after the wait has been revoked since.
+        *lost = if waits { valid } else { lost.clone().intersection(valid) };
+        let unused =
+            later.restoration.later_admins.iter().map(|(name, it)| (name, Some(it.clone())));
+        for (name, theirs) in unused.chain(later.admins.iter().map(|(name, it)| (name, it.clone())))
+        {
+            let mine = cx.view.admins.get(name);
+            let is_withdrawn = match (mine, theirs) {
+                (Some(mine), theirs) => mine.is_some() && *mine != theirs,
+                (None, Some(hash)) => {
+                    cx.view.restoration.later_admins.insert(name.clone(), hash);
+                    continue;
+                }
+                (None, None) => true,
+            };
+            if is_withdrawn
+                && (waits || recovery.token_after_wait(name).is_none_or(|it| Some(it) == mine))
+            {
+                withdraw_admin(cx, name, source);
+            }
+        }
+    }
+}
+
+pub(in crate::state) fn withdraw_admin(cx: &mut Context, name: &str, source: &str) {
+    set_admin(cx.view, name, None);
+    let detail = format!("{name}, {source}");
+    cx.audit(CLUSTER_ACTOR, "remove-admin-token", About::Cluster, detail);
+}

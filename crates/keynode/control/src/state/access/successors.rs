@@ -1,0 +1,175 @@
+//! Replacing access keys. Gateways refuse an old key once its overlap ends, and control then revokes it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{Blocker, Order};
+use keyfall_proto::view::{ClusterView, Succession};
+use keyfall_types::{TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Access;
+use super::keys::MAX_ACCESS_KEYS;
+use crate::state::audit::About;
+use crate::state::context::Context;
+use crate::state::{Clock, by_cluster, invalid, keys};
+
+const LONGEST_OVERLAP: Duration = Duration::from_hours(366 * 24);
+/// A tenant that has all the keys that it may must still be able to replace them.
+const MAX_KEYS_IN_OVERLAP: usize = MAX_ACCESS_KEYS * 2;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rotation {
+    pub order: Order,
+    pub tenants: Vec<TenantId>,
+    pub overlap: Duration,
+    pub is_for_tenant: bool,
+    /// By the id of the key that each replaces.
+    pub successors: BTreeMap<String, NewSuccessor>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewSuccessor {
+    pub access_key: String,
+    pub salt: [u8; 16],
+}
+
+impl Access {
+    /// Those that work and have no successor. One may have been revoked, or lost in a restore.
+    pub fn access_keys_to_replace(
+        &self,
+        view: &ClusterView,
+        clock: &Clock,
+        tenant: TenantId,
+    ) -> impl Iterator<Item = &String> {
+        let has_successor = |id: &str| {
+            view.succession_of(id).is_some_and(|it| {
+                it.successor.as_ref().is_some_and(|new| view.access_keys.contains_key(new))
+            })
+        };
+        let ids = self.keys_of(tenant).iter().map(|(id, _)| id);
+        ids.filter(move |id| {
+            view.known_access_key(id).is_some()
+                && !has_successor(id)
+                && !clock.has_access_key_expired(
+                    view,
+                    id,
+                    time_for_overlaps(view, clock, clock.now()),
+                )
+        })
+    }
+
+    pub(in crate::state) fn rotate_access_keys(
+        &mut self,
+        cx: &mut Context,
+        rotation: &Rotation,
+    ) -> ControlResult<()> {
+        if rotation.overlap > LONGEST_OVERLAP {
+            return invalid("an overlap lasts a year at most");
+        }
+        check_secrets_are_safe(cx.view)?;
+        for &tenant in &rotation.tenants {
+            let name = &keys::check_tenant(cx.view, tenant)?.name;
+            let old = Vec::from_iter(self.access_keys_to_replace(cx.view, cx.clock, tenant));
+            let is_free = |new: &NewSuccessor| !cx.view.access_keys.contains_key(&new.access_key);
+            if !old.iter().all(|id| rotation.successors.get(*id).is_some_and(is_free)) {
+                // Another order came between the leader's look and this. The caller starts again.
+                return Err(ControlError::NotLeader(None));
+            }
+            let count = self.keys_of(tenant).len() + old.len();
+            if count > MAX_KEYS_IN_OVERLAP && !rotation.overlap.is_zero() {
+                return invalid(format!(
+                    "tenant {name:?} would have {count} access keys; revoke some, or give no overlap"
+                ));
+            }
+        }
+        rotation.tenants.iter().for_each(|tenant| self.rotate_keys_of(cx, *tenant, rotation));
+        Ok(())
+    }
+
+    fn rotate_keys_of(&mut self, cx: &mut Context, tenant: TenantId, rotation: &Rotation) {
+        let Rotation { order, overlap, is_for_tenant, successors, .. } = rotation;
+        // The gateways judge the end, and the leader's clock may be wrong.
+        let ends_at = cx.clock.gateways_time(cx.view).unwrap_or(cx.clock.now()).plus(*overlap);
+        let mut successions = cx.view.tenants[&tenant].successions.clone();
+        successions.retain(|old, _| cx.view.access_keys.contains_key(old));
+        for old in Vec::from_iter(self.access_keys_to_replace(cx.view, cx.clock, tenant).cloned()) {
+            let NewSuccessor { access_key: successor, salt } = successors[&old].clone();
+            let rights = cx.view.access_keys[&old].rights.clone();
+            let successor = (!rights.imports()).then_some(successor);
+            if let Some(new) = successor.clone() {
+                self.insert_access_key(cx, order, tenant, new, rights, salt);
+            }
+            // A client that still has an older key goes straight to the newest.
+            for earlier in successions.values_mut().filter(|it| it.successor.as_ref() == Some(&old))
+            {
+                earlier.successor.clone_from(&successor);
+            }
+            let ends_at = successions.get(&old).map_or(ends_at, |it| it.ends_at);
+            successions.insert(
+                old,
+                Succession { successor, began_at: cx.clock.now(), ends_at, is_for_tenant: false },
+            );
+        }
+        for (old, it) in &mut successions {
+            (it.ends_at, it.is_for_tenant) = (it.ends_at.min(ends_at), *is_for_tenant);
+            let whose = if *is_for_tenant { "; the tenant may fetch it" } else { "" };
+            let new = it.successor.as_deref().unwrap_or("none");
+            let detail = format!("{old} ends at {}; successor {new}{whose}", it.ends_at);
+            cx.audit(&order.actor, "rotate-access-key", About::Tenant(tenant), detail);
+            if overlap.is_zero() {
+                _ = self.revoke_access_key(cx, order, tenant, old);
+            }
+        }
+        cx.view.tenant_mut(tenant).successions = successions;
+    }
+
+    pub fn ended_overlaps(&self, view: &ClusterView, clock: &Clock, now: Timestamp) -> Vec<String> {
+        // The gateways' time is that of the last command, which may be a moment ago.
+        let now = time_for_overlaps(view, clock, now);
+        let replaced = view.tenants.values().flat_map(|tenant| tenant.successions.keys());
+        replaced.filter(|id| clock.has_access_key_expired(view, id, now)).cloned().collect()
+    }
+
+    pub(in crate::state) fn end_overlaps(&mut self, cx: &mut Context, ids: &[String]) {
+        let (order, now) = (by_cluster(), time_for_overlaps(cx.view, cx.clock, cx.clock.now()));
+        for id in ids {
+            if cx.view.succession_of(id).is_some()
+                && cx.clock.has_access_key_expired(cx.view, id, now)
+            {
+                _ = self.revoke_access_key(cx, &order, cx.view.access_keys[id].tenant, id);
+            }
+        }
+    }
+
+    /// Whether a gateway's word that it has accepted this key adds to what control knows.
+    pub fn is_use_news(&self, view: &ClusterView, id: &str, now: Timestamp) -> bool {
+        self.key_uses.get(id).is_none_or(|at| {
+            now.since(*at).max(at.since(now)) >= view.note_use_every(id)
+                || view.succession_of(id).is_some_and(|it| *at <= it.began_at)
+        })
+    }
+}
+
+/// Refuses while a thief could work out the secret of a new access key.
+fn check_secrets_are_safe(view: &ClusterView) -> ControlResult<()> {
+    if let Some((number, _)) = view.open_thefts().find(|(_, it)| !it.is_contained()) {
+        let advice = format!(
+            "The thief would get the new secrets too, until the first step of incident {number} \
+                 is done. See `keyfall incident show {number}`."
+        );
+        return Err(ControlError::Blocked(vec![Blocker::new("incident-open", advice)]));
+    }
+    if view.is_credential_key_leaked() {
+        let advice = "The key from which secrets derive has leaked, and the cluster is replacing \
+                          it. Try again, or see `keyfall status`.";
+        return Err(ControlError::Blocked(vec![Blocker::new("credential-key-leaked", advice)]));
+    }
+    Ok(())
+}
+
+/// The leader's clock alone must not end an overlap, since nothing brings a revoked key back.
+fn time_for_overlaps(view: &ClusterView, clock: &Clock, now: Timestamp) -> Timestamp {
+    clock.gateways_time(view).map_or(now, |time| time.min(now))
+}

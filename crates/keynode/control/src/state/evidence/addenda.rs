@@ -1,0 +1,336 @@
+//! What became of the disks that certificates list as outstanding.
+
+use imbl::{OrdMap, OrdSet};
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::{DestroyedDisk, DiskOutcome, Tenants, TheftStatement};
+use keyfall_proto::view::{ClusterView, Excuse};
+use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{Destroyed, Evidence};
+use crate::state::audit::About;
+use crate::state::context::Context;
+use crate::state::{CLUSTER_ACTOR, Keys, Members, incidents, invalid};
+
+/// Each of thousands of certificates may get a copy.
+const MAX_STATEMENT_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WhyOutstanding {
+    Evicted,
+    /// A key node that was still a member.
+    Unconfirmed,
+    /// It stands for all that the node ran on earlier.
+    FormerDisk,
+    /// A key node's volume on which nothing can be overwritten. It may be a former one by now.
+    CopyOnWrite,
+    /// A storage node that was down and leaving, but still a member.
+    Excused(Excuse),
+}
+
+pub type Outstanding = (NodeId, WhyOutstanding);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AddendumFacts {
+    pub disk: Outstanding,
+    pub time: Timestamp,
+    pub outcome: DiskOutcome,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(in crate::state) struct Addenda {
+    by_serial: OrdMap<u64, Vec<AddendumFacts>>,
+    /// The certificates that lack a key node's word, so that its reports need no walk over all.
+    unconfirmed: OrdSet<(NodeId, u64)>,
+    /// The key nodes that have had a copy-on-write volume. `None` while they do, and then when they left it.
+    #[serde(default, with = "keyfall_types::since_v6")]
+    copy_on_write: OrdMap<NodeId, Option<Revision>>,
+}
+
+impl Addenda {
+    /// The key nodes whose devices keep any key that existed at `revision`.
+    pub fn unable_to_erase(&self, revision: Revision) -> impl Iterator<Item = NodeId> {
+        let nodes = self.copy_on_write.iter();
+        nodes.filter(move |(_, left)| left.is_none_or(|left| left >= revision)).map(|(id, _)| *id)
+    }
+
+    pub fn forget(&mut self, serial: u64, facts: &Destroyed) {
+        self.by_serial.remove(&serial);
+        facts.outstanding().for_each(|(node, _)| _ = self.unconfirmed.remove(&(node, serial)));
+    }
+}
+
+impl Destroyed {
+    /// In the certificate's order.
+    pub fn outstanding(&self) -> impl Iterator<Item = Outstanding> {
+        let evicted = self.evicted.iter().map(|id| (*id, WhyOutstanding::Evicted));
+        let silent = self.issued.iter().flat_map(|issued| &issued.unconfirmed);
+        let kept = self.issued.iter().flat_map(|issued| &issued.copy_on_write);
+        let former = self.former_disks.iter().map(|id| (*id, WhyOutstanding::FormerDisk));
+        evicted
+            .chain(self.excused.iter().map(|(id, why)| (*id, WhyOutstanding::Excused(*why))))
+            .chain(silent.map(|id| (*id, WhyOutstanding::Unconfirmed)))
+            .chain(former)
+            .chain(kept.map(|id| (*id, WhyOutstanding::CopyOnWrite)))
+    }
+}
+
+impl Evidence {
+    pub fn addenda_of(&self, serial: u64) -> &[AddendumFacts] {
+        self.addenda.by_serial.get(&serial).map_or(&[], Vec::as_slice)
+    }
+
+    /// As certificates are issued, and for the earlier ones as the format rises to 5.
+    pub(in crate::state) fn await_key_nodes(
+        &mut self,
+        cx: &mut Context,
+        serials: impl IntoIterator<Item = u64>,
+    ) {
+        let has_addenda = cx.view.format >= FormatVersion::V5;
+        for serial in serials.into_iter().filter(|_| has_addenda) {
+            let silent = self.destructions[&serial].issued.iter().flat_map(|it| &it.unconfirmed);
+            self.addenda.unconfirmed.extend(silent.map(|node| (*node, serial)));
+            self.note_stolen_disks(cx, serial);
+        }
+    }
+
+    /// After each of a key node's reports.
+    pub(in crate::state) fn note_erased_keys(
+        &mut self,
+        cx: &mut Context,
+        members: &Members,
+        id: NodeId,
+    ) {
+        self.note_kind_of_volume(cx.view, members, id);
+        for (_, serial) in
+            Vec::from_iter(self.addenda.unconfirmed.range((id, 0)..=(id, u64::MAX)).copied())
+        {
+            let facts = &self.destructions[&serial];
+            if members[&id].keys.has_erased(facts.tenant, facts.revision) {
+                self.confirm_erasure(cx, members, id, serial);
+            }
+        }
+    }
+
+    fn note_kind_of_volume(&mut self, view: &ClusterView, members: &Members, id: NodeId) {
+        match members[&id].keys.overwrites_in_place {
+            Some(false) if view.format >= FormatVersion::V6 => {
+                self.addenda.copy_on_write.insert(id, None);
+            }
+            Some(true) => self.note_left_volume(view, id),
+            _ => {}
+        }
+    }
+
+    fn note_left_volume(&mut self, view: &ClusterView, id: NodeId) {
+        if self.addenda.copy_on_write.get(&id) == Some(&None) {
+            self.addenda.copy_on_write.insert(id, Some(view.revision));
+        }
+    }
+
+    /// An evicted node has erased all that its present disk had.
+    pub(in crate::state) fn note_erased_disk(
+        &mut self,
+        cx: &mut Context,
+        members: &Members,
+        id: NodeId,
+    ) {
+        self.note_left_volume(cx.view, id);
+        if cx.view.format >= FormatVersion::V5 {
+            self.destructions
+                .clone()
+                .keys()
+                .for_each(|serial| self.confirm_erasure(cx, members, id, *serial));
+        }
+    }
+
+    fn confirm_erasure(&mut self, cx: &mut Context, members: &Members, id: NodeId, serial: u64) {
+        self.addenda.unconfirmed.remove(&(id, serial));
+        let (record, revision) = (&members[&id], self.destructions[&serial].revision);
+        // A node that runs on an empty directory has erased nothing.
+        let may_be_another = record.former_disks.any_since(revision)
+            || record.disk_replaced >= Some(revision)
+            || cx.view.restoration.forgot_disks_at >= Some(revision);
+        let Some(disk) = self.listed_disk(serial, id, false).filter(|_| !may_be_another) else {
+            return;
+        };
+        if self.destructions[&serial]
+            .outstanding()
+            .any(|it| it == (id, WhyOutstanding::CopyOnWrite))
+        {
+            return;
+        }
+        let is_known = |it: &AddendumFacts| it.disk == disk && it.outcome == DiskOutcome::Erased;
+        if !self.addenda_of(serial).iter().any(is_known) {
+            self.add_addendum(cx, serial, disk, DiskOutcome::Erased);
+        }
+    }
+
+    fn listed_disk(&self, serial: u64, id: NodeId, is_former: bool) -> Option<Outstanding> {
+        let mut disks = self.destructions[&serial].outstanding();
+        disks.find(|(node, why)| *node == id && (*why == WhyOutstanding::FormerDisk) == is_former)
+    }
+
+    /// The certificates that `word` is about, each with its entry for the disk.
+    pub(in crate::state) fn certificates_with(
+        &self,
+        view: &ClusterView,
+        members: &Members,
+        keys: &Keys,
+        word: &DestroyedDisk,
+    ) -> ControlResult<Vec<(u64, Outstanding)>> {
+        let DestroyedDisk { tenants, serial, node, is_former, statement, .. } = word;
+        let is_unfit =
+            statement.len() > MAX_STATEMENT_BYTES || statement.contains(char::is_control);
+        if statement.trim().is_empty() || is_unfit {
+            return invalid(format!(
+                "a statement has 1 to {MAX_STATEMENT_BYTES} bytes, on one line"
+            ));
+        }
+        let mut serials = match tenants {
+            Tenants::All => OrdSet::<u64>::from_iter(self.destructions.keys().copied()),
+            Tenants::Named(names) => {
+                let ids: ControlResult<Vec<_>> =
+                    names.iter().map(|it| keys.tenant_named(view, it)).collect();
+                ids?.iter().flat_map(|id| self.serials_of(*id)).copied().collect()
+            }
+        };
+        serials = serials.relative_complement(self.uncertified.clone());
+        let named = view.nodes.iter().filter(|(_, it)| it.goes_by(node));
+        let named = Vec::from_iter(named.map(|(id, _)| *id));
+        let listing = |is_former| {
+            let disk = |serial| {
+                let is_meant = |id: &&NodeId| {
+                    view.nodes[*id].name == *node
+                        || members.name_in_certificate(view, **id, serial) == *node
+                };
+                named
+                    .iter()
+                    .filter(is_meant)
+                    .find_map(|id| self.listed_disk(serial, *id, is_former))
+            };
+            let chosen = serials.iter().filter(|it| serial.is_none_or(|only| only == **it));
+            Vec::from_iter(chosen.filter_map(|serial| Some((*serial, disk(*serial)?))))
+        };
+        let found = listing(*is_former);
+        if !found.is_empty() {
+            return Ok(found);
+        }
+        Err(ControlError::NotFound(match (listing(!is_former).is_empty(), is_former) {
+            (true, _) => format!(
+                "no such certificate lists a disk of {node:?}; see `keyfall certificate list`"
+            ),
+            (false, true) => format!("no former disk of {node} is listed; leave out --former"),
+            (false, false) => format!(
+                "only a disk that {node} ran on earlier is listed; if you mean that, give --former"
+            ),
+        }))
+    }
+
+    pub(in crate::state) fn record_destroyed_disk(
+        &mut self,
+        cx: &mut Context,
+        members: &Members,
+        keys: &Keys,
+        actor: &str,
+        word: &DestroyedDisk,
+    ) -> ControlResult<()> {
+        let mut listed = self.certificates_with(cx.view, members, keys, word)?;
+        // One disk is listed twice if its node is also evicted or silent.
+        for (serial, (id, _)) in listed.clone().into_iter().filter(|_| !word.is_former) {
+            let same = (id, WhyOutstanding::CopyOnWrite);
+            let mut disks = self.destructions[&serial].outstanding();
+            listed.extend(disks.find(|it| *it == same).map(|disk| (serial, disk)));
+        }
+        for (serial, disk) in listed {
+            let (attested_by, statement) = (actor.into(), word.statement.clone());
+            let outcome = match word.is_stolen {
+                true => DiskOutcome::Stolen(TheftStatement { attested_by, statement }),
+                false => DiskOutcome::Destroyed { attested_by, statement },
+            };
+            self.add_word_once(cx, serial, disk, outcome);
+        }
+        Ok(())
+    }
+
+    /// A stolen disk may turn up and be destroyed, and one that passed for destroyed may have been stolen.
+    fn add_word_once(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        disk: Outstanding,
+        outcome: DiskOutcome,
+    ) {
+        let is_theft = |it: &DiskOutcome| matches!(it, DiskOutcome::Stolen(_));
+        let says_it = |known: &AddendumFacts| {
+            known.disk == disk && is_theft(&known.outcome) == is_theft(&outcome)
+        };
+        if !self.addenda_of(serial).iter().any(says_it) {
+            self.add_addendum(cx, serial, disk, outcome);
+        }
+    }
+
+    fn add_addendum(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        disk: Outstanding,
+        outcome: DiskOutcome,
+    ) {
+        let (actor, what) = match &outcome {
+            DiskOutcome::Erased => (CLUSTER_ACTOR, "erased".into()),
+            DiskOutcome::Destroyed { attested_by, statement } => {
+                (&**attested_by, format!("destroyed: {statement}"))
+            }
+            DiskOutcome::Stolen(it) => (&*it.attested_by, format!("stolen: {}", it.statement)),
+        };
+        let detail =
+            format!("certificate {serial}, a disk of {} is {what}", cx.view.nodes[&disk.0].name);
+        cx.audit(actor, "addendum", About::Tenant(self.destructions[&serial].tenant), detail);
+        let facts = AddendumFacts { disk, time: cx.clock.now(), outcome };
+        self.addenda.by_serial.entry(serial).or_default().push(facts);
+    }
+
+    /// Gives an issued certificate an addendum for each stolen disk that it lists as outstanding.
+    fn note_stolen_disks(&mut self, cx: &mut Context, serial: u64) {
+        for disk @ (id, why) in Vec::from_iter(self.destructions[&serial].outstanding()) {
+            let word = incidents::thefts_of_node(cx.view, id).next().map(|(number, theft)| {
+                TheftStatement {
+                    attested_by: theft.opened().actor.clone(),
+                    statement: format!("incident {number}"),
+                }
+            });
+            if let Some(word) = word.filter(|_| why != WhyOutstanding::FormerDisk) {
+                self.add_word_once(cx, serial, disk, DiskOutcome::Stolen(word));
+            }
+        }
+    }
+
+    /// Whether a certificate that is not issued yet will say that its proof did without this disk.
+    pub(in crate::state) fn will_name_excused(&self, id: NodeId) -> bool {
+        self.uncertified.iter().any(|serial| self.destructions[serial].excused.contains_key(&id))
+    }
+
+    /// An excused disk has returned, and has no copies under the keys that were destroyed up to `walked_at`.
+    pub(in crate::state) fn confirm_walk(
+        &mut self,
+        cx: &mut Context,
+        members: &Members,
+        id: NodeId,
+        walked_at: Revision,
+    ) {
+        for (serial, facts) in self.destructions.clone() {
+            if facts.excused.contains_key(&id) && facts.revision <= walked_at {
+                self.confirm_erasure(cx, members, id, serial);
+            }
+        }
+    }
+
+    /// An incident was opened, so the issued certificates may list disks that are now known as stolen.
+    pub(in crate::state) fn note_theft(&mut self, cx: &mut Context) {
+        let issued = self.destructions.keys().filter(|serial| !self.uncertified.contains(*serial));
+        for serial in Vec::from_iter(issued.copied()) {
+            self.note_stolen_disks(cx, serial);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Each certificate's list of exposed objects, which is kept for as long as the certificate is.
+//!
+//! Control has only the rule that picks a list's versions from the catalog, and a hash for each range.
+
+use std::sync::Arc;
+
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::exposure::{EarlierLists, ExposureList};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{JobId, TenantId};
+
+use super::Evidence;
+use crate::state::{Jobs, Keys};
+
+impl Evidence {
+    /// Oldest first.
+    fn certified_lists(&self, id: TenantId) -> impl Iterator<Item = &ExposureList> {
+        let serials = self.serials_of(id).iter();
+        serials.filter_map(|serial| self.destructions[serial].list.as_deref())
+    }
+
+    pub(in crate::state) fn lists_before(
+        &self,
+        view: &ClusterView,
+        id: TenantId,
+        job: JobId,
+    ) -> Option<EarlierLists> {
+        let exposures = self.certified_lists(id).map(|list| &list.exposure);
+        let kept =
+            Vec::from_iter(exposures.filter(|it| it.job < job && view.keeps_list(id, it.job)));
+        let oldest = kept.iter().map(|it| it.job).min()?;
+        let through = kept.iter().map(|it| it.through).max()?;
+        (!view.tenants[&id].is_emptied()).then_some(EarlierLists { oldest, through })
+    }
+
+    /// As the format rises to 6. Every certificate that counted the tenant's newest list gets it.
+    pub(in crate::state) fn share_newest_list(
+        &mut self,
+        view: &ClusterView,
+        keys: &Keys,
+        jobs: &Jobs,
+        id: TenantId,
+    ) {
+        let Some(list) = keys.newest_list(view, id, None) else { return };
+        let (job, mut serials) = (list.exposure.job, self.serials_of(id).to_vec());
+        serials.retain(|serial| self.destructions[serial].job == job);
+        let Some(last) = serials.last() else { return };
+        // A further revocation widens the list, and has a fence of its own.
+        let open = jobs.get(&id).filter(|open| open.id == job);
+        let fenced_at = open.map_or(self.destructions[last].fenced_at, |open| open.fenced_at);
+        for serial in serials.into_iter().filter(|_| fenced_at.is_some()) {
+            let facts = &mut self.destructions[&serial];
+            if facts.fenced_at == fenced_at && facts.proof.counts.exposed_versions.is_some() {
+                Arc::make_mut(facts).list.get_or_insert_with(|| list.clone());
+            }
+        }
+    }
+
+    /// That of a certificate, or else the newest job's.
+    pub fn exposure_list(
+        &self,
+        view: &ClusterView,
+        keys: &Keys,
+        id: TenantId,
+        serial: Option<u64>,
+    ) -> ControlResult<ExposureList> {
+        let Some(serial) = serial else {
+            let why = "no key of this tenant has been revoked for a leak, or its job kept no list";
+            let newest =
+                keys.newest_list(view, id, None).ok_or(ControlError::NotFound(why.into()))?;
+            let certified = self.certified_lists(id).filter(|it| it.exposure == newest.exposure);
+            return Ok(certified.last().unwrap_or(&newest).clone());
+        };
+        let facts = self.destructions.get(&serial).filter(|facts| facts.tenant == id);
+        let why = match facts.map(|facts| facts.list.as_deref()) {
+            Some(Some(list)) => return Ok(list.clone()),
+            Some(None) => format!(
+                "certificate {serial} has no list: it is of a prune, of a routine job, or of a job \
+                 from before an upgrade or a restore"
+            ),
+            None => {
+                format!("the tenant has no certificate {serial}; see `keyfall certificate list`")
+            }
+        };
+        Err(ControlError::NotFound(why))
+    }
+
+    /// Gives `list` to the last certificate of its job that counted exposed versions.
+    pub(in crate::state) fn attach_list(&mut self, id: TenantId, list: Arc<ExposureList>) {
+        let counted = self.serials_of(id).iter().copied().rfind(|serial| {
+            let facts = &self.destructions[serial];
+            facts.job == list.exposure.job && facts.proof.counts.exposed_versions.is_some()
+        });
+        if let Some(serial) = counted {
+            Arc::make_mut(&mut self.destructions[&serial]).list = Some(list);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! When key versions were made and revoked, and by whom, in a form that outlasts a restore.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use keyfall_proto::view::{Act, ClusterView, KeyEnd, KeyHistory, KeyState, changes};
+use keyfall_types::{FormatVersion, Revision, TenantId};
+
+use super::{Keys, TenantRecord, VersionRecord};
+use crate::state::{Backups, Destroyed};
+
+/// A destroyed version is certified again if the backup has it, so the view keeps some of those too.
+const LATEST_VERSIONS: usize = 16;
+/// Destroyed versions that the newest backup lacks. Every node stores the view, so they are bounded.
+const VERSIONS_SINCE_BACKUP: usize = 256;
+const UNKNOWN_ACTOR: &str = "unknown";
+
+impl VersionRecord {
+    fn history(&self) -> KeyHistory {
+        let Self { fingerprint, job, .. } = *self;
+        KeyHistory {
+            created_at: (!self.is_creation_undated).then_some(self.created_at),
+            revoked: self.revoked.clone().filter(|_| !self.is_revocation_undated),
+            destroyed: self.destroyed_at.map(|time| KeyEnd { fingerprint, time }),
+            job,
+        }
+    }
+}
+
+impl Keys {
+    /// Call this whenever the tenant's versions were added to or revoked.
+    pub(in crate::state) fn publish_history(
+        &mut self,
+        view: &mut ClusterView,
+        backups: &Backups,
+        id: TenantId,
+    ) {
+        if view.format < FormatVersion::V5 {
+            return;
+        }
+        let (tenant, versions) = (&view.tenants[&id], &self.tenants[&id].versions);
+        let latest = versions.keys().rev().take(LATEST_VERSIONS).copied();
+        let backup = backups.newest_backup();
+        let has_backup = backup > Revision(0) && view.format >= FormatVersion::V6;
+        let unsaved =
+            versions.iter().rev().take_while(|(_, it)| has_backup && it.created_revision > backup);
+        let unsaved =
+            unsaved.filter(|(_, it)| it.destroyed_at.is_some()).map(|(version, _)| *version);
+        let kept = latest.chain(unsaved.take(VERSIONS_SINCE_BACKUP));
+        let history = kept.chain(tenant.revoked_versions()).map(|version| {
+            let mut history = versions[&version].history();
+            history.destroyed.take_if(|_| view.format < FormatVersion::V6);
+            (version, history)
+        });
+        let history = BTreeMap::from_iter(history);
+        if history != tenant.history {
+            view.tenant_mut(id).history = history;
+        }
+    }
+
+    /// Gives a record to each version that was both made and destroyed since `before`.
+    pub(in crate::state) fn recall_destroyed_versions(
+        &mut self,
+        view: &mut ClusterView,
+        backups: &Backups,
+        before: &OrdMap<TenantId, Arc<TenantRecord>>,
+        later: &ClusterView,
+    ) {
+        for (&id, theirs) in &later.tenants {
+            let ended = theirs.history.iter().filter_map(|(&version, history)| {
+                let is_new = before.get(&id).is_none_or(|it| !it.versions.contains_key(&version));
+                let is_gone = view.key_state(id, version) == Some(KeyState::Destroyed);
+                Some((version, history, history.destroyed.filter(|_| is_new && is_gone)?))
+            });
+            for (version, history, end) in Vec::from_iter(ended) {
+                let first = self.tenants[&id].first();
+                let unknown = Act { actor: UNKNOWN_ACTOR.into(), time: end.time, ..Act::default() };
+                let record = VersionRecord {
+                    fingerprint: end.fingerprint,
+                    created_at: history.created_at.unwrap_or(end.time),
+                    // It may become the first, whose revisions stand for the tenant's.
+                    created_revision: first.created_revision,
+                    made_after: first.made_after,
+                    revoked: Some(history.revoked.clone().unwrap_or(unknown)),
+                    destroyed_at: Some(end.time),
+                    heirs: Some(version.next()..=theirs.active),
+                    is_creation_undated: history.created_at.is_none(),
+                    is_revocation_undated: history.revoked.is_none(),
+                    job: history.job,
+                    ..VersionRecord::default()
+                };
+                self.record_mut(id).versions.insert(version, record);
+                self.publish_history(view, backups, id);
+            }
+        }
+    }
+
+    /// Whatever a disk has added to the records since `before` bears the present time and the cluster's
+    /// name. This takes the true ones from `later`, and marks the rest as unknown.
+    pub(in crate::state) fn recall_history(
+        &mut self,
+        view: &mut ClusterView,
+        backups: &Backups,
+        before: &OrdMap<TenantId, Arc<TenantRecord>>,
+        with_other_access_keys: Vec<TenantId>,
+        later: Option<&ClusterView>,
+    ) {
+        if view.format < FormatVersion::V5 {
+            return;
+        }
+        let changed = changes(before, &self.tenants).map(|(id, _)| *id);
+        for id in BTreeSet::from_iter(changed.chain(with_other_access_keys)) {
+            self.mark_undated(id, before.get(&id).map(Arc::as_ref));
+            self.publish_history(view, backups, id);
+        }
+        for (id, theirs) in later.iter().flat_map(|it| &it.tenants) {
+            for (version, history) in &theirs.history {
+                let record = self.tenants.get(id).and_then(|it| it.versions.get(version));
+                // What is certified is never worded anew.
+                let is_live = view.key_state(*id, *version) != Some(KeyState::Destroyed);
+                if !record.is_some_and(|it| it.is_creation_undated || it.is_revocation_undated)
+                    || !is_live
+                {
+                    continue;
+                }
+                let record = &mut self.record_mut(*id).versions[version];
+                if let Some(time) = history.created_at.filter(|_| record.is_creation_undated) {
+                    (record.created_at, record.is_creation_undated) = (time, false);
+                }
+                if history.revoked.is_some() && record.is_revocation_undated {
+                    (record.revoked, record.is_revocation_undated) =
+                        (history.revoked.clone(), false);
+                }
+            }
+            if self.tenants.get(id) != before.get(id) {
+                self.publish_history(view, backups, *id);
+            }
+        }
+    }
+
+    fn mark_undated(&mut self, id: TenantId, before: Option<&TenantRecord>) {
+        let versions = &mut self.record_mut(id).versions;
+        for version in Vec::from_iter(versions.keys().copied()) {
+            let (old, new) =
+                (before.and_then(|it| it.versions.get(&version)), &mut versions[&version]);
+            new.is_creation_undated |= old.is_none();
+            if let Some(act) =
+                new.revoked.as_mut().filter(|_| old.is_none_or(|it| it.revoked.is_none()))
+            {
+                (act.actor, new.is_revocation_undated) = (UNKNOWN_ACTOR.into(), true);
+            }
+        }
+    }
+
+    /// Notes which job destroyed these versions, and shows that in the view's history of them.
+    pub(in crate::state) fn publish_destruction(
+        &mut self,
+        view: &mut ClusterView,
+        facts: &Destroyed,
+    ) {
+        if view.format < FormatVersion::V6 {
+            return;
+        }
+        for version in &facts.versions {
+            let record = &mut self.record_mut(facts.tenant).versions[version];
+            record.job = Some(facts.job);
+            let history = record.history();
+            view.tenant_mut(facts.tenant).history.entry(*version).and_modify(|it| *it = history);
+        }
+    }
+}

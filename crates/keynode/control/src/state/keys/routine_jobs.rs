@@ -1,0 +1,135 @@
+//! Jobs that answer no leak, and the standing orders that begin them.
+//!
+//! The mark is on each version's revocation, which storage nodes store, so it outlasts a restore.
+
+use std::time::Duration;
+
+use keyfall_proto::operator::Order;
+use keyfall_proto::view::{ClusterView, Tenant};
+use keyfall_types::{KeyVersion, TenantId, Timestamp};
+
+use super::Keys;
+use crate::state::audit::About;
+use crate::state::context::Context;
+use crate::state::{Backups, Jobs, Stage};
+
+/// A near deadline would raise the sweep's share of the disks, at the clients' cost.
+const ROUTINE_DEADLINE: Duration = Duration::from_hours(30 * 24);
+/// Standing orders begin no job while this many routine jobs are at work.
+const ROUTINE_JOBS_AT_ONCE: usize = 4;
+
+/// Each tenant has its own moment in the last tenth of `age`, so that those made together part.
+fn due_age(id: TenantId, age: Duration) -> Duration {
+    age - age / 10_000 * (id.0 % 1000) as u32
+}
+
+impl Keys {
+    fn mark_routine(&mut self, id: TenantId, version: KeyVersion, is_routine: bool) {
+        if let Some(act) = &mut self.record_mut(id).versions[&version].revoked {
+            act.is_routine = is_routine;
+        }
+    }
+
+    pub fn was_revoked_by_routine(&self, id: TenantId, version: KeyVersion) -> bool {
+        self.tenants[&id].versions[&version].revoked.as_ref().is_some_and(|act| act.is_routine)
+    }
+
+    /// The same, for a version that is not destroyed yet.
+    pub(super) fn is_revoked_by_routine(
+        &self,
+        view: &ClusterView,
+        id: TenantId,
+        version: KeyVersion,
+    ) -> bool {
+        view.tenants[&id].live_keys.contains_key(&version)
+            && self.was_revoked_by_routine(id, version)
+    }
+
+    /// Any other revocation makes the whole job a real one.
+    pub(super) fn end_routine(&mut self, cx: &mut Context, actor: &str, id: TenantId) {
+        for version in Vec::from_iter(cx.view.tenants[&id].revoked_versions()) {
+            if self.was_revoked_by_routine(id, version) {
+                self.mark_routine(id, version, false);
+                cx.audit(actor, "end-routine", About::Key(id, version), "it counts as leaked");
+            }
+        }
+    }
+
+    /// A leak may have joined a routine job since the backup, or a routine job may have begun.
+    pub(in crate::state) fn recall_routine_jobs(
+        &mut self,
+        cx: &mut Context,
+        jobs: &Jobs,
+        backups: &Backups,
+        later: &ClusterView,
+    ) {
+        for id in Vec::from_iter(jobs.keys().copied()) {
+            let versions = Vec::from_iter(cx.view.tenants[&id].revoked_versions());
+            for &version in &versions {
+                let theirs = later.tenants.get(&id).and_then(|it| it.history.get(&version));
+                let has_leaked =
+                    theirs.and_then(|it| it.revoked.as_ref()).is_some_and(|it| !it.is_routine);
+                if has_leaked && self.was_revoked_by_routine(id, version) {
+                    self.mark_routine(id, version, false);
+                    self.publish_history(cx.view, backups, id);
+                }
+            }
+            let is_routine = versions.iter().all(|it| self.was_revoked_by_routine(id, *it));
+            let deadline = cx.clock.now().plus(cx.view.settings.job_deadline);
+            match (is_routine, cx.view.tenants[&id].has_routine_job()) {
+                (true, false) => rank_as_routine(cx, id),
+                (false, true) => cx.view.tenant_mut(id).job.iter_mut().for_each(|job| {
+                    (job.is_routine, job.deadline) = (false, deadline);
+                }),
+                _ => {}
+            }
+        }
+    }
+
+    /// The tenants whose standing order should begin a job now, those with the oldest key first.
+    pub fn tenants_to_rekey(
+        &self,
+        view: &ClusterView,
+        jobs: &Jobs,
+        now: Timestamp,
+    ) -> Vec<TenantId> {
+        let at_work = jobs.iter().filter(|(id, job)| {
+            let tenant = &view.tenants[*id];
+            tenant.has_routine_job() && !tenant.steering.paused && job.stage == Stage::Sweeping
+        });
+        let places = ROUTINE_JOBS_AT_ONCE.saturating_sub(at_work.count());
+        let due_since = |id: TenantId, tenant: &Tenant| {
+            let most =
+                tenant.rekey_after.filter(|_| tenant.job.is_none() && tenant.deletion.is_none())?;
+            let made = self.tenants[&id].versions[tenant.live_keys.keys().next()?].created_at;
+            // A version that was made under a clock that was ahead would otherwise stay as long.
+            (now.since(made).max(made.since(now)) >= due_age(id, most)).then_some((made, id))
+        };
+        let mut due = Vec::from_iter(view.tenants.iter().filter_map(|(id, it)| due_since(*id, it)));
+        due.sort_unstable();
+        due.into_iter().take(places).map(|(_, id)| id).collect()
+    }
+
+    /// Notes that all revoked versions were revoked by routine, and has them destroyed on proof.
+    pub(in crate::state) fn mark_rekeyed(
+        &mut self,
+        cx: &mut Context,
+        backups: &Backups,
+        order: &Order,
+        id: TenantId,
+    ) {
+        for version in Vec::from_iter(cx.view.tenants[&id].revoked_versions()) {
+            self.record_mut(id).versions[&version].is_pruned = true;
+            self.mark_routine(id, version, true);
+            self.destroy_version_on_proof(cx, order, "rekey", id, version);
+        }
+        self.publish_history(cx.view, backups, id);
+    }
+}
+
+pub(in crate::state) fn rank_as_routine(cx: &mut Context, id: TenantId) {
+    let deadline = cx.clock.now().plus(ROUTINE_DEADLINE);
+    if let Some(job) = &mut cx.view.tenant_mut(id).job {
+        (job.is_routine, job.deadline) = (true, deadline);
+    }
+}

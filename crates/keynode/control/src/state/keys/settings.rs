@@ -1,0 +1,114 @@
+//! The rules that an operator sets for a tenant. They are in the view, so they outlast a restore.
+
+use std::time::Duration;
+
+use keyfall_proto::control::ControlResult;
+use keyfall_proto::operator::{Order, TenantChange};
+use keyfall_proto::quota::{Quota, Usage};
+use keyfall_proto::view::ClusterView;
+use keyfall_types::{FormatVersion, TenantId, duration};
+
+use super::{Keys, check_tenant};
+use crate::state::audit::About;
+use crate::state::context::Context;
+use crate::state::{CLUSTER_ACTOR, invalid};
+
+const LONGEST_TIME: Duration = Duration::from_hours(10_000 * 366 * 24);
+
+fn in_words(time: Option<Duration>) -> ControlResult<String> {
+    match time {
+        None => Ok("none".into()),
+        Some(time) if (Duration::from_secs(1)..=LONGEST_TIME).contains(&time) => {
+            Ok(duration::format(time))
+        }
+        Some(_) => invalid("give a time between a second and 10,000 years"),
+    }
+}
+
+/// Years have leap days, and a cap of ten years must admit a retention of any ten.
+fn to_whole_days(time: Duration) -> Duration {
+    const DAY_S: u64 = 86_400;
+    let days = time.as_secs().div_ceil(DAY_S);
+    if days > 365 { Duration::from_secs(days * DAY_S) } else { time }
+}
+
+impl Keys {
+    /// Earlier formats have no place for it.
+    pub fn reaches_object_quota(&self, view: &ClusterView, tenant: TenantId, usage: Usage) -> bool {
+        view.format >= FormatVersion::V4
+            && view.tenants[&tenant].quota.are_objects_reached_by(usage)
+    }
+
+    pub(in crate::state) fn set_quota(
+        &mut self,
+        cx: &mut Context,
+        actor: &str,
+        tenant: &str,
+        quota: Quota,
+    ) -> ControlResult<()> {
+        let id = self.tenant_named(cx.view, tenant)?;
+        cx.view.tenant_mut(id).quota = quota;
+        cx.view.tenant_mut(id).is_at_quota &= quota.limits_storage();
+        cx.view.tenant_mut(id).is_at_object_quota &= quota.objects.is_some();
+        let limit = |most: Option<u64>| most.map_or("any".into(), |most| most.to_string());
+        let mut detail = format!("{} bytes, {} objects", limit(quota.bytes), limit(quota.objects));
+        detail.extend(quota.requests_per_s.map(|most| format!(", {most} requests a second")));
+        detail.extend(quota.bytes_per_s.map(|most| format!(", {most} bytes a second")));
+        cx.audit(actor, "set-quota", About::Tenant(id), detail);
+        Ok(())
+    }
+
+    /// Notes whether the tenant has reached its quota, by the leader's latest count.
+    pub(in crate::state) fn note_usage(
+        &mut self,
+        cx: &mut Context,
+        actor: &str,
+        tenant: &str,
+        usage: Usage,
+    ) -> ControlResult<()> {
+        let id = self.tenant_named(cx.view, tenant)?;
+        let is_reached = cx.view.tenants[&id].quota.is_reached_by(usage);
+        cx.view.tenant_mut(id).is_at_quota = is_reached;
+        cx.view.tenant_mut(id).is_at_object_quota = self.reaches_object_quota(cx.view, id, usage);
+        let action = if is_reached { "quota-reached" } else { "quota-cleared" };
+        let detail = format!("{} bytes, {} objects", usage.bytes, usage.objects);
+        cx.audit(actor, action, About::Tenant(id), detail);
+        Ok(())
+    }
+}
+
+pub(in crate::state) fn change_tenants(
+    cx: &mut Context,
+    order: &Order,
+    tenants: &[TenantId],
+    change: TenantChange,
+) -> ControlResult<()> {
+    tenants.iter().try_for_each(|id| check_tenant(cx.view, *id).map(drop))?;
+    let (action, detail) = match change {
+        TenantChange::RekeyAfter(age) => ("schedule-rekey", in_words(age)?),
+        TenantChange::Suspend => ("suspend-tenant", String::new()),
+        TenantChange::Resume => ("resume-tenant", String::new()),
+        TenantChange::MaxRetention(most) => ("set-max-retention", in_words(most)?),
+    };
+    for id in tenants {
+        cx.audit(&order.actor, action, About::Tenant(*id), &detail);
+        let tenant = cx.view.tenant_mut(*id);
+        match change {
+            TenantChange::RekeyAfter(age) => tenant.rekey_after = age,
+            TenantChange::Suspend => tenant.is_suspended = true,
+            TenantChange::Resume => tenant.is_suspended = false,
+            TenantChange::MaxRetention(most) => tenant.max_retention = most.map(to_whole_days),
+        }
+    }
+    Ok(())
+}
+
+/// For a disk that is heard after the others have started. Its word can only take a right away.
+pub(in crate::state) fn take_late_suspensions(cx: &mut Context, later: &ClusterView, source: &str) {
+    for (id, theirs) in &later.tenants {
+        if theirs.is_suspended && cx.view.tenants.get(id).is_some_and(|it| !it.is_suspended) {
+            cx.audit(CLUSTER_ACTOR, "suspend-tenant", About::Tenant(*id), source);
+            cx.view.tenant_mut(*id).is_suspended = true;
+        }
+    }
+}
