@@ -104,10 +104,23 @@ One run each, of an unoptimised build, with eight storage nodes as processes on 
 | Write p99 | 19 / 17 / 16 | 23 / 42 / 19 | 17 / 35 / 20 |
 | Write p99 with two dead | 82 / 117 / 13 | 17 / 16 / 15 | 14 / 15 / 16 |
 
-- **The job's miss.** The three medians lie near a line: 1.4 s, plus 1.0 s for each copy's worth of bytes. So a cost that no code shrinks is a third of so short a job. It was not timed apart, and a longer job was not run.
+- **The job's miss.** The three medians lie near a line: 1.4 s, plus 1.0 s for each copy's worth of bytes. So a cost that no code shrinks is a third of so short a job. Longer jobs [meet the targets](#a-job-on-disks-of-limited-speed).
 - **The mix saves less,** since chunks under the thresholds stay copies.
 - **In the mix, 3+3 raised write p99 by 15% or more in every run.** A default needs under a tenth. The loads lasted only 6 s, and no other threshold was tried.
 - The two dead nodes are of nine, so only some reads lacked two members.
+
+## A job on disks of limited speed
+
+`CODE=… NODES=9 OBJECT_KIB=1024 MB_PER_S=10 MB_PER_NODE=420 OTHER_TENANTS=1 bench/jobs plain` ran three times on a release build of e873cc1c. The three clusters of a run shared eight cores, and each disk had its own limit.
+
+| 1,201 objects of 1 MiB | Copies | 3+3 | 4+2 |
+|---|---|---|---|
+| An idle job, s | 49.2 / 48.0 / 47.2 | 33.0 / 32.0 / 33.7 | 24.8 / 25.7 / 25.9 |
+| A plain copy of the fullest disk's share, s | 46.9 / 45.6 / 44.4 | 30.5 / 29.9 / 31.7 | 22.4 / 23.2 / 23.7 |
+| The job against copies | | 0.67 / 0.67 / 0.71 | 0.50 / 0.54 / 0.55 |
+| By the medians, and the target | | 0.69 of 0.72 | 0.54 of 0.55 |
+
+Every job took 2.0 to 2.8 s longer than its plain copy, whatever the code. So nothing is out of proportion to the bytes, and nothing was changed. The earlier miss was a fixed cost in a job of 4 s.
 
 ## What is left
 

@@ -86,3 +86,27 @@ async fn call_while_alive<R: Request>(net: &Net, node: NodeId, request: R) -> Op
         () = silent => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyfall_key_client::FakeKeyService;
+    use keyfall_net::Role;
+    use keyfall_net::memory::Network;
+    use keyfall_proto::view::{Condition, Membership, NodeKind};
+    use keyfall_types::TenantId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn rule_4_no_node_that_is_being_sent_away_speaks_for_a_witness() {
+        let nodes = [1, 2, 3, 4, 5, 6, 7].map(NodeId);
+        let [me, witness, barred, abandoned, evicted, down, sound] = nodes;
+        let mut view = FakeKeyService::view(&nodes, TenantId(1), 1);
+        nodes.iter().for_each(|id| view.nodes[id].kind = NodeKind::Storage);
+        view.conditions.insert(barred, Condition { barred: true, ..Condition::default() });
+        view.conditions.insert(abandoned, Condition { abandoned: true, ..Condition::default() });
+        view.nodes[&evicted].membership = Membership::Evicted;
+        view.nodes[&down].up = false;
+        assert_eq!(detours(&Network::new(1).join(me, Role::Storage), &view, witness), [sound]);
+    }
+}
