@@ -15,12 +15,12 @@ struct Wiping;
 #[global_allocator]
 static ALLOCATOR: Wiping = Wiping;
 
-/// Huge pages save CPU, few arenas keep them from wasting memory, and each thread keeps freed
-/// buffers of up to a typical chunk's size (journal/allocator-and-build.md). A thread of its own gives
-/// unused memory back, so that no request pays for that.
+/// Huge pages save CPU, and few arenas keep them from wasting memory (journal/allocator-and-build.md).
+/// A thread trims its cache once in 4 MiB, since one request passes the default of 64 KiB. A thread of
+/// its own gives unused memory back, so that no request pays for that.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &u8 =
-    &c"thp:always,metadata_thp:auto,narenas:4,tcache_max:262144,background_thread:true,max_background_threads:1".to_bytes_with_nul()[0];
+    &c"thp:always,metadata_thp:auto,narenas:4,tcache_gc_incr_bytes:4194304,background_thread:true,max_background_threads:1".to_bytes_with_nul()[0];
 
 // SAFETY: every block is jemalloc's, with its own layout. The default `realloc` uses these three.
 unsafe impl GlobalAlloc for Wiping {
