@@ -36,6 +36,8 @@ thread_local! {
     // Serde hands no context down to a field.
     static CODING: Cell<Coding> =
         const { Cell::new(Coding { version: FormatVersion::V1, drops_newer_fields: false }) };
+    // Postcard's errors carry no detail, so a field that refuses a version names its own here.
+    static NEEDED: Cell<u16> = const { Cell::new(0) };
 }
 
 impl Coding {
@@ -71,23 +73,33 @@ impl FormatVersion {
 
     /// Encodes `value` behind `head`, in the lowest version from this one on that loses nothing.
     pub fn encode_whole(self, value: &impl Serialize, head: impl Fn(Self) -> Vec<u8>) -> Vec<u8> {
-        let encoded = (self.0..=Self::NEWEST.0).map(Self).find_map(|version| {
+        let mut version = self;
+        loop {
+            NEEDED.set(0);
             let coding = Coding { version, drops_newer_fields: false };
-            coding.run(|| postcard::to_extend(value, head(version))).ok()
-        });
-        encoded.expect("the newest version has every field")
+            match coding.run(|| postcard::to_extend(value, head(version))) {
+                Ok(encoded) => return encoded,
+                Err(_) => version = Self(NEEDED.get().max(version.0 + 1)),
+            }
+            assert!(version <= Self::NEWEST, "the newest version has every field");
+        }
     }
 }
 
 /// Zero as a varint of two bytes, which postcard never writes.
 const MARK: [u8; 2] = [0x80, 0];
+/// A lookup, a commit and their replies mostly fit, so their buffers need not grow.
+const USUAL_BYTES: usize = 256;
 
 /// For a value that has no header to name its version, and begins with a varint, as an enum does.
 /// What version 1 can hold is written bare.
 pub fn to_marked(value: &impl Serialize) -> Vec<u8> {
-    FormatVersion::V1.encode_whole(value, |version| match version {
-        FormatVersion::V1 => Vec::new(),
-        later => [MARK, later.0.to_le_bytes()].concat(),
+    FormatVersion::V1.encode_whole(value, |version| {
+        let mut bytes = Vec::with_capacity(USUAL_BYTES);
+        if version > FormatVersion::V1 {
+            bytes.extend(MARK.into_iter().chain(version.0.to_le_bytes()));
+        }
+        bytes
     })
 }
 
@@ -164,6 +176,7 @@ impl<const V: u16> Only<V> {
 
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
         if is_before(V, to.is_human_readable()) {
+            NEEDED.set(V);
             return Err(ser::Error::custom(Self::WHY));
         }
         value.serialize(to)
@@ -239,6 +252,23 @@ mod tests {
             assert_eq!(from_marked::<New>(&to_marked(&value)).unwrap(), value);
             assert!(postcard::to_stdvec(&value).is_err());
         }
+    }
+
+    #[test]
+    fn versions_that_cannot_hold_a_value_are_not_tried() {
+        #[derive(Serialize)]
+        struct Late(
+            #[serde(with = "since_v4")] u8,
+            #[serde(with = "since_v2")] u8,
+            #[serde(with = "since_v6")] u8,
+            #[serde(with = "since_v7")] u8,
+        );
+        let tried = std::cell::RefCell::new(Vec::new());
+        let bytes = FormatVersion::V1.encode_whole(&Late(4, 2, 6, 0), |version| {
+            tried.borrow_mut().push(version.0);
+            Vec::new()
+        });
+        assert_eq!((tried.into_inner(), bytes), (vec![1, 4, 6], vec![4, 2, 6]));
     }
 
     #[test]
