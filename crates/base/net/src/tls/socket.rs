@@ -1,5 +1,6 @@
 //! The TCP socket under TLS. It reads in large pieces, and notes signs of life.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::pin::Pin;
@@ -11,6 +12,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 const READ_BYTES: usize = 256 << 10;
+
+thread_local! {
+    /// The allocator keeps no block this large at hand. It has held only ciphertext.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Counts up whenever the peer shows that it is there.
 #[derive(Clone, Default)]
@@ -27,8 +33,8 @@ impl Pulse {
 }
 
 /// rustls asks for as little as 4 KiB at a time, which would cost a chunk dozens of system calls.
-/// So once a read has filled what it asked for, the rest comes through a large buffer. That exists
-/// only while it holds something, so idle connections stay small.
+/// So once a read has filled what it asked for, the rest comes through a large buffer. The socket has
+/// that only while it holds something, so idle connections stay small.
 pub(super) struct Socket {
     tcp: TcpStream,
     buffer: Vec<u8>,
@@ -83,7 +89,9 @@ impl Socket {
         }
         if self.buffer.is_empty() {
             ready!(self.tcp.poll_read_ready(cx))?;
-            let mut buffer = Vec::with_capacity(READ_BYTES);
+            let mut buffer = SPARE_BUFFER.take();
+            buffer.clear();
+            buffer.reserve_exact(READ_BYTES);
             ready!(tokio_util::io::poll_read_buf(Pin::new(&mut self.tcp), cx, &mut buffer))?;
             self.expects_more = buffer.len() >= out.remaining();
             (self.buffer, self.consumed) = (buffer, 0);
@@ -93,7 +101,7 @@ impl Socket {
         out.put_slice(&self.buffer[self.consumed..end]);
         self.consumed = end;
         if end == self.buffer.len() {
-            self.buffer = Vec::new();
+            SPARE_BUFFER.set(std::mem::take(&mut self.buffer));
         }
         Poll::Ready(Ok(()))
     }
