@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use keyfall_member::{FenceKeeper, Member};
 use keyfall_net::Net;
-use keyfall_proto::keys::{DataKey, Envelope, KeyError, MintedKey, Secret, UnwrapPath};
+use keyfall_proto::keys::{DataKey, Envelope, KeyError, MintedKey, UnwrapPath};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, NodeId, TenantId};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use crate::batcher::Batcher;
 use crate::cache::{KeyCache, check_routine};
 use crate::pools::{Pool, Pools};
 use crate::router::{Route, Router};
+use crate::signer::Signer;
 
 const CACHED_SECRETS: usize = 32_768;
 
@@ -29,7 +30,7 @@ struct Inner {
     /// Whoever adds or takes a key reads the view under this lock, so a fence misses none.
     pools: Mutex<Pools>,
     /// By id and salt, since an id can be made again.
-    secrets: Cache<(String, [u8; 16]), Secret>,
+    secrets: Cache<(String, [u8; 16]), Arc<Signer>>,
 }
 
 impl KeyClient {
@@ -114,13 +115,13 @@ impl KeyClient {
     }
 
     /// The secret of an access key that this node's view has.
-    pub async fn secret(&self, access_key: &str) -> Result<Secret, KeyError> {
+    pub async fn secret(&self, access_key: &str) -> Result<Arc<Signer>, KeyError> {
         let salt =
             self.member().view().access_keys.get(access_key).ok_or(KeyError::NoSuchAccessKey)?.salt;
-        self.0
-            .secrets
-            .get_or_insert_async(&(access_key.to_owned(), salt), self.0.router.secret(access_key))
-            .await
+        // The box keeps the rare call out of each request's future.
+        let fetch =
+            async { Ok(Arc::new(Signer::new(Box::pin(self.0.router.secret(access_key)).await?))) };
+        self.0.secrets.get_or_insert_async(&(access_key.to_owned(), salt), fetch).await
     }
 
     /// How many data keys this node has in its pools and its cache.

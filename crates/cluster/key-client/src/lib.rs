@@ -9,8 +9,10 @@ mod fake;
 mod pools;
 mod router;
 mod shares;
+mod signer;
 
 pub use client::KeyClient;
 pub use custodian::CustodianKeys;
 #[cfg(feature = "fake")]
 pub use fake::FakeKeyService;
+pub use signer::{Signer, SigningKey};

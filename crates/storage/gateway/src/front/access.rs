@@ -55,7 +55,7 @@ pub(super) async fn authenticate(
         view_for_key(member, id).await?.known_access_key(id).cloned().ok_or_else(unknown_key)?;
     let secret = uncontained(pin!(keys.secret(id))).await;
     let secret = secret.map_err(|error| unavailable("key service", error))?;
-    let chain = claim.verify(head, parameters, &secret.0)?;
+    let chain = claim.verify(head, parameters, &secret)?;
     let caller = Caller::new(backend.clone(), id, key, claim.signed_at, exchange.clone());
     // Before the request can use any of its tenant's rate, turns or buffers.
     caller.check_key()?;

@@ -10,6 +10,7 @@ use aws_lc_rs::hmac;
 use http::HeaderName;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
+use keyfall_key_client::{Signer, SigningKey};
 use keyfall_types::Timestamp;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use s3s::{S3Error, S3Result, s3_error};
@@ -170,11 +171,14 @@ impl<'a> Claim<'a> {
         })
     }
 
-    pub fn verify(&self, head: &Parts, parameters: &Parameters, secret: &str) -> S3Result<Chain> {
-        let first = hmac::Key::new(hmac::HMAC_SHA256, format!("AWS4{secret}").as_bytes());
-        let key = self.scope.split('/').fold(first, |key, part| {
-            hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&key, part.as_bytes()).as_ref())
-        });
+    pub fn verify(
+        &self,
+        head: &Parts,
+        parameters: &Parameters,
+        signer: &Signer,
+    ) -> S3Result<Chain> {
+        let key = signer.key_for(self.scope, |secret| signing_key(secret, self.scope));
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &*key);
         let context = format!("{}\n{}", self.time, self.scope);
         let chain = Chain { key, context, previous: self.signature.into() };
         if let Some(policy) = self.policy {
@@ -299,6 +303,16 @@ impl Chain {
     }
 }
 
+fn signing_key(secret: &str, scope: &str) -> SigningKey {
+    let sign = |key: &[u8], part: &str| -> SigningKey {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), part.as_bytes());
+        SigningKey::new(tag.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    };
+    let (day, rest) = scope.split_once('/').expect("a claim's scope has four parts");
+    let first = sign(format!("AWS4{secret}").as_bytes(), day);
+    rest.split('/').fold(first, |key, part| sign(&*key, part))
+}
+
 fn signing_time(text: Option<&str>) -> S3Result<Timestamp> {
     let time = text.and_then(|text| text.parse().ok().or_else(|| dates::parse_http(text)));
     time.ok_or_else(|| {
@@ -357,6 +371,8 @@ fn version_2() -> S3Error {
 
 #[cfg(test)]
 mod tests {
+    use keyfall_proto::keys::Secret;
+
     use super::*;
     use crate::front::aws_chunked::Decoder;
     use crate::front::guards::parameters;
@@ -379,7 +395,8 @@ mod tests {
         let head = request.body(()).unwrap().into_parts().0;
         let parameters: Vec<_> = parameters(&head.uri).collect();
         let claim = Claim::of(&head, &parameters, Timestamp(1_369_353_600_000))?;
-        claim.verify(&head, &parameters, "wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY")
+        let secret = Secret("wJalrXUtnFEMI/K7MDENG/bPxRfiCYEXAMPLEKEY".into());
+        claim.verify(&head, &parameters, &Signer::new(secret))
     }
 
     fn example(
