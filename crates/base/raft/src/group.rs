@@ -68,6 +68,10 @@ impl Group {
         self.0.status.borrow().is_leader
     }
 
+    pub fn leader(&self) -> Option<ReplicaId> {
+        self.0.status.borrow().leader
+    }
+
     /// Whether its log has all that it acknowledged before this start (rule 11). Until then it
     /// counts as a lost copy.
     pub fn is_complete(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Answers other replicas.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
@@ -15,7 +16,7 @@ use crate::wire::{Answer, Commit, Message, Refusal, Reply};
 
 impl Replica {
     pub async fn serve(self: &Arc<Self>, from: ReplicaId, message: Message) -> Answer {
-        let answer = self.stopped.run_until_cancelled(self.dispatch(from, message)).await;
+        let answer = self.stopped.run_until_cancelled(pin!(self.dispatch(from, message))).await;
         answer.unwrap_or(Err(Refusal::UnknownReplica))
     }
 

@@ -126,14 +126,16 @@ impl Backend {
                 continue;
             }
             match answer_of(reply) {
-                Err(Failure::Refused(Refusal::BucketChanging)) => match self.home(bucket).await {
-                    Ok(_) | Err(Failure::Refused(_)) => {}
-                    Err(unknown) => return Err(unknown),
-                },
+                Err(Failure::Refused(Refusal::BucketChanging)) => {
+                    match Box::pin(self.home(bucket)).await {
+                        Ok(_) | Err(Failure::Refused(_)) => {}
+                        Err(unknown) => return Err(unknown),
+                    }
+                }
                 Err(Failure::Refused(Refusal::NoSuchBucket))
                     if matches!(command, Command::Object(..)) =>
                 {
-                    self.home(bucket).await?;
+                    Box::pin(self.home(bucket)).await?;
                 }
                 outcome => return outcome,
             }
