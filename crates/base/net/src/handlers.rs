@@ -25,6 +25,7 @@ struct Handler {
     callers: &'static [Role],
     open_to_evicted: bool,
     open_to_any_host: bool,
+    is_brief: bool,
     /// A `Typed<R>`.
     typed: Box<dyn Any + Send + Sync>,
     encoded: Encoded,
@@ -76,6 +77,7 @@ impl Handlers {
             callers: R::CALLERS,
             open_to_evicted: R::OPEN_TO_EVICTED,
             open_to_any_host: R::OPEN_TO_ANY_HOST,
+            is_brief: R::IS_BRIEF,
             typed: Box::new(typed),
             encoded,
         };
@@ -104,6 +106,10 @@ impl Handlers {
         let handlers = std::mem::take(&mut *self.by_method.write());
         let observers = std::mem::take(&mut *self.observers.write());
         drop((handlers, observers));
+    }
+
+    pub fn is_brief(&self, method: &str) -> bool {
+        self.by_method.read().get(method).is_some_and(|handler| handler.is_brief)
     }
 
     pub fn serve_typed<R: Request>(

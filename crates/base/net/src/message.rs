@@ -20,6 +20,7 @@ pub(crate) struct Kind {
     pub method: &'static str,
     pub lane: Lane,
     pub open_to_any_host: bool,
+    pub is_brief: bool,
 }
 
 /// The sender calls either `encode` and `decode_reply`, or `serve` and `take_reply`, once each.
@@ -56,7 +57,12 @@ impl<R: Request> Exchange<R> {
 
 impl<R: Request> Message for Exchange<R> {
     fn kind(&self) -> Kind {
-        Kind { method: R::METHOD, lane: R::LANE, open_to_any_host: R::OPEN_TO_ANY_HOST }
+        Kind {
+            method: R::METHOD,
+            lane: R::LANE,
+            open_to_any_host: R::OPEN_TO_ANY_HOST,
+            is_brief: R::IS_BRIEF,
+        }
     }
 
     fn encode(&mut self, deadline: Deadline, disks: Ends) -> Result<Frame, RpcError> {

@@ -233,7 +233,7 @@ impl Net {
     }
 
     /// Serves `R` from now on, in place of any earlier handler. A call that has expired or is shed
-    /// never starts. Any other runs in its own task, to its end even if the caller goes away.
+    /// never starts. Any other runs to its end even if the caller goes away, and holds up no other.
     /// `handler` itself must return its future at once.
     pub fn handle<R, F, Fut>(&self, handler: F)
     where
@@ -349,7 +349,18 @@ impl Net {
         timeout: Duration,
     ) -> Result<(), RpcError> {
         let caller = Peer { node: self.me(), role: self.role };
-        let running = server.spawn(message.serve(&server.handlers, caller)?);
+        // A disk's handlers run on its own threads.
+        let is_brief = message.kind().is_brief && server.attachment.is_none();
+        if is_brief {
+            // A caller that calls again at once must not starve the runtime.
+            tokio::task::coop::consume_budget().await;
+        }
+        let mut reply = message.serve(&server.handlers, caller)?;
+        if is_brief && let Some(reply) = (&mut reply).now_or_never() {
+            message.take_reply(reply);
+            return Ok(());
+        }
+        let running = server.spawn(reply);
         let ended = tokio::time::timeout(timeout, running).await.map_err(|_| RpcError::Timeout)?;
         message.take_reply(ended.ok().flatten().ok_or(RpcError::Broken)?);
         Ok(())

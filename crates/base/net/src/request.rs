@@ -41,6 +41,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// For the calls that a node makes before control has pinned its host. Otherwise a host with a used
     /// or expired join token gets [`RpcError::OtherHost`], and is not called either.
     const OPEN_TO_ANY_HOST: bool = false;
+    /// Its handler mostly answers from memory, in less time than a task costs. So it starts in the task
+    /// that has the call, and gets its own only if it has to wait. It must yield before any long work.
+    const IS_BRIEF: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// A large field that travels behind the rest, so that neither end copies it.
@@ -80,7 +83,7 @@ pub enum RpcError {
 
 /// Implements [`Request`]: `Type => Reply, "method", Lane, [Role, ...];`
 ///
-/// `, OPEN_TO_EVICTED` or `, OPEN_TO_ANY_HOST` may follow the roles, and then methods in braces.
+/// One flag, such as `, OPEN_TO_EVICTED`, may follow the roles, and then methods in braces.
 #[macro_export]
 macro_rules! requests {
     ($(

@@ -118,7 +118,7 @@ requests! {
             Some(&mut self.record.ciphertext)
         }
     };
-    ReadChunk => Result<Bytes, StoreError>, "store.read", Foreground, [Storage] {
+    ReadChunk => Result<Bytes, StoreError>, "store.read", Foreground, [Storage], IS_BRIEF {
         fn reply_attachment(reply: &mut Self::Reply) -> Option<&mut Bytes> {
             reply.as_mut().ok()
         }

@@ -25,6 +25,8 @@ use tokio::task::yield_now;
 use crate::prefetch::Misses;
 use crate::rekey::{Flaw, Rekey, fetch_each_key};
 
+/// A larger read takes a task of its own, or its connection's other calls would wait for it.
+const BRIEF_READ_BYTES: u32 = 256 << 10;
 const SEALED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy on its way between nodes, or why it is not.
@@ -110,6 +112,9 @@ impl Opener {
         net.handle(move |caller, ReadChunk { tenant, chunk, fenced_versions }| {
             let opener = opener.clone();
             async move {
+                if chunk.len > BRIEF_READ_BYTES {
+                    yield_now().await;
+                }
                 opener.check_caller(caller.node)?;
                 opener.learn_fences(tenant, fenced_versions).await?;
                 let has_unread_segments = opener.store.has_unread_segments();

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use keyfall_types::{FormatVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
@@ -18,7 +19,9 @@ use super::halves::split;
 use super::resolve::Resolver;
 use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, Writer, read_frame};
-use super::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES};
+use super::{
+    HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WRITE_BATCH_BYTES, first_when_woken,
+};
 use crate::disks::Ends;
 use crate::frame::{Frame, Payload};
 use crate::net::{Host, Ping};
@@ -198,8 +201,7 @@ impl Link {
             biased;
             ended = writer.run(outgoing, wanted) => ended,
             ended = self.deliver_replies(&mut incoming) => ended,
-            ended = self.watch() => ended,
-            () = self.disowned.notified() => Ok(()),
+            ended = first_when_woken(self.watch(), self.disowned.notified().map(Ok)) => ended,
         };
         if let Err(cause) = ended {
             tracing::debug!(%node, %address, %cause, "a connection ended");

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use keyfall_types::FormatVersion;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
@@ -24,6 +25,7 @@ use super::socket::{Pulse, Socket};
 use super::stream::{SendQueue, read_frame};
 use super::{
     HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, MAX_CALLS_PER_CONNECTION, WELCOME, WRITE_BATCH_BYTES,
+    first_when_woken,
 };
 use crate::frame::{self, Frame, MAX_FRAME_BYTES};
 use crate::net::Host;
@@ -140,8 +142,7 @@ impl Connection {
             biased;
             ended = writer.run(outgoing, |_| true) => ended,
             ended = self.serve_requests(&mut incoming, send_queue) => ended,
-            () = self.until_deserted() => Ok(()),
-            () = self.until_distrusted(own) => Ok(()),
+            () = first_when_woken(self.until_deserted(), self.until_distrusted(own)) => Ok(()),
         }
     }
 
@@ -156,8 +157,9 @@ impl Connection {
             send_queue.has_capacity().await;
             let (id, payload) = read_frame(incoming).await?;
             let (version, head) = (self.version, || frame::split_request(&payload.0).ok());
-            let head = version.coding(head).map(|(head, _)| (head.deadline, head.disks));
-            let (deadline, disks) = head.unwrap_or_default();
+            let head = version.coding(head).map(|(it, _)| (it.method, it.deadline, it.disks));
+            let (method, deadline, disks) = head.unwrap_or_default();
+            let is_brief = self.lane == Lane::Foreground && self.host.handlers.is_brief(method);
             // The link's own ping asks only whether the connection works.
             let host = if id == PING_ID { Ok(self.host.clone()) } else { self.host.disk(disks.to) };
             let admitted =
@@ -194,16 +196,22 @@ impl Connection {
                 send(reply).await;
                 drop(permit);
             };
-            if server.attachment.is_none() {
+            if server.attachment.is_some() {
+                // The connection outlives a disk that stops, so the caller must be told.
+                let serving = server.spawn(async move { serve().await });
+                self.host.spawn(async move {
+                    let reply = serving.await.ok().flatten();
+                    answer(reply.unwrap_or_else(|| Frame::refusal(RpcError::Broken))).await;
+                });
+            } else if is_brief {
+                let mut reply = serve();
+                match (&mut reply).now_or_never() {
+                    Some(reply) => answer(reply).await,
+                    None => _ = self.host.spawn(async move { answer(reply.await).await }),
+                }
+            } else {
                 self.host.spawn(async move { answer(serve().await).await });
-                continue;
             }
-            // The connection outlives a disk that stops, so the caller must be told.
-            let serving = server.spawn(async move { serve().await });
-            self.host.spawn(async move {
-                let reply = serving.await.ok().flatten();
-                answer(reply.unwrap_or_else(|| Frame::refusal(RpcError::Broken))).await;
-            });
         }
     }
 

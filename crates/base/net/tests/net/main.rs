@@ -26,6 +26,10 @@ struct Bulk(Bytes);
 struct Secret;
 #[derive(Serialize, Deserialize)]
 struct Renew;
+#[derive(Serialize, Deserialize)]
+struct Brief {
+    waits: bool,
+}
 
 keyfall_net::requests! {
     Echo => Bytes, "test.echo", Foreground, [Storage, Key] {
@@ -38,6 +42,7 @@ keyfall_net::requests! {
         }
     };
     Bulk => (), "test.bulk", Background, [Storage];
+    Brief => String, "test.brief", Foreground, [Storage], IS_BRIEF;
     Renew => (), "test.renew", Consensus, [Storage];
     Secret => keyfall_net::Peer, "test.secret", Foreground, [Custodian];
 }

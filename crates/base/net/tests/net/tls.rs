@@ -80,6 +80,34 @@ async fn concurrent_calls_share_one_connection_and_get_their_own_replies() {
 }
 
 #[tokio::test]
+async fn a_brief_call_gets_a_task_only_if_it_waits_and_then_outlasts_its_caller() {
+    let Pair { a, b, .. } = pair().await;
+    for server in [&a, &b] {
+        let (go_on, (report, mut steps)) = (Arc::new(Semaphore::new(0)), mpsc::unbounded_channel());
+        let gate = go_on.clone();
+        server.handle(move |_, Brief { waits }| {
+            let (gate, report) = (gate.clone(), report.clone());
+            async move {
+                if waits {
+                    report.send("began").unwrap();
+                    gate.acquire().await.unwrap().forget();
+                    report.send("ended").unwrap();
+                }
+                format!("{:?}", tokio::task::try_id())
+            }
+        });
+        let call = |waits| a.call(server.me(), Brief { waits }, PATIENT);
+        tokio::select! {
+            step = steps.recv() => assert_eq!(step, Some("began")),
+            _ = call(true) => panic!("it has to wait"),
+        }
+        assert_eq!(call(false).await.unwrap(), call(false).await.unwrap());
+        go_on.add_permits(1);
+        assert_eq!(steps.recv().await, Some("ended"));
+    }
+}
+
+#[tokio::test]
 async fn frames_pass_up_to_the_limit_and_are_refused_beyond_it() {
     let Pair { a, .. } = pair().await;
     let largest = Bytes::from(vec![7; MAX_FRAME_BYTES - 64]);

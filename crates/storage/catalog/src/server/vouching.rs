@@ -8,6 +8,8 @@ use super::{Hosted, Server};
 use crate::machine::changes::{Changes, NameHash};
 use crate::wire::{Answers, CommitNotice, Declined, LookUp, VoterReply};
 
+const BRIEF_NAMES: usize = 16;
+
 #[derive(Default)]
 pub struct Vouching {
     changes: Mutex<Changes>,
@@ -55,6 +57,10 @@ impl Hosted {
 
 pub async fn look_up(hosted: &Hosted, call: LookUp) -> Result<VoterReply, Declined> {
     let LookUp { names, queries, merged, notice, .. } = call;
+    if names.len() > BRIEF_NAMES {
+        // The rest takes a task of its own, or the connection's other calls would wait for it.
+        tokio::task::yield_now().await;
+    }
     let first = || crate::wire::decode::<keyfall_objects::Query>(queries.first()?).ok();
     hosted.meter.note_reads(names.len() + merged as usize, || Some(first()?.position()));
     notice.into_iter().for_each(|notice| hosted.take_notice(notice));
