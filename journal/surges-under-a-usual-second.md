@@ -1,5 +1,7 @@
 # A flood of small writes passed for the usual load
 
+This rule has since been replaced. [Windows as shares](windows-as-shares.md) has the trace that is missing below.
+
 **Problem.** With [turns by cost](turns-by-cost.md) in place of curbs, a quiet tenant fared worse beside 512 small PUTs on twelve nodes and four cores. Its median read took 60 ms, as it had in the one run of three in which curbs did not engage.
 
 **Cause.** A window narrowed only once a tenant's demand passed 24 plus a usual second's work. The flood had 42 requests at each gateway. Its tenant had just loaded its data, and the flood's own answers counted as usual too. So the window stayed open for good.

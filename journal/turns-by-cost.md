@@ -1,5 +1,7 @@
 # Tenants take turns by cost
 
+How a window is entered, timed and sized has since changed: see [windows as shares](windows-as-shares.md).
+
 **Problem.** The gate counted a request once, whatever it cost, and a download took no turn after its first chunk. So 100 large downloads at each of three gateways took a quiet tenant's median read from 4 to 1,802 ms, and listings did much the same.
 [Curbs](noisy-tenants.md) saw only crowds of requests. They had six phases, and a flag from control.
 

@@ -1,7 +1,7 @@
 # A tenant's reads wait behind its stalled writes
 
-**Open.** Beside another tenant, a tenant's large chunks, pages and batch keys share one window and one queue. While its writes take
-seconds, as on a full cluster, its listings, downloads and batch deletes wait behind them. One run on a cluster that filled up saw a listing take 37 s.
+Beside another tenant, a tenant's large chunks, pages and batch keys shared one window and one queue. While its writes took
+seconds, as on a full cluster, its listings, downloads and batch deletes waited behind them. One run on a cluster that filled up saw a listing take 37 s.
 
 A window doubles once a round, and every timing narrows it, so with turns of seconds it stayed at one turn. It now opens when the timed turn
 takes a second. The longest wait of a page in the model, by the chunks in flight and the time of each:
@@ -15,4 +15,5 @@ takes a second. The longest wait of a page in the model, by the chunks in flight
 | 64 | 7 s | 315 s | 77 s |
 | 64 | 20 s | 320 s | 92 s |
 
-The queue is still shared. A window for writes apart from the rest would end that, and has not been tried.
+**Fix.** Writes of chunks have a window and a queue of their own. With 64 chunks of 7 s, the longest page takes its own 5 ms, where it took 77 s.
+Test: `a_page_does_not_wait_long_behind_its_tenants_stalled_writes`.

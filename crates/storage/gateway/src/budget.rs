@@ -12,7 +12,7 @@ use keyfall_types::TenantId;
 use parking_lot::Mutex;
 use s3s::S3Result;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::slow_down;
 
@@ -163,6 +163,15 @@ impl Share {
             self.amount = amount;
         }
         self.amount == amount
+    }
+
+    pub fn give_back_after(self, delay: Duration) {
+        if !delay.is_zero() {
+            tokio::spawn(async move {
+                sleep(delay).await;
+                drop(self);
+            });
+        }
     }
 
     pub fn split_off(&mut self, amount: u64) -> Self {

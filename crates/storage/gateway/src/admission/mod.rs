@@ -5,11 +5,12 @@
 //! tenants take turns and nothing has been spent on it. Reads and writes share it, so both keep their share.
 //!
 //! Beside other tenants, one with a backlog is also held to its `window`. So are its costly steps,
-//! which take `turns`.
+//! which take `turns`. Its `usual` load is not.
 
 #[cfg(test)]
 mod tests;
 mod turns;
+mod usual;
 mod window;
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ use s3s::S3Result;
 use tokio::time::Instant;
 
 pub(crate) use self::turns::{Step, Turns};
-use self::window::{Demand, Window};
+use self::window::{Demand, Window, Work};
 use crate::budget::{Budget, PATIENCE, RECHECK, Share};
 
 const TARGET: Duration = Duration::from_millis(15);
@@ -30,6 +31,11 @@ const TARGET: Duration = Duration::from_millis(15);
 const ALWAYS_AT_WORK: u64 = 24;
 /// The margin grows up to this with the usual load, so that a slow spell holds none of that back.
 const MOST_MARGIN: u64 = 64;
+/// While requests take no more than this many times as long as under the plain limit, more may work.
+const SLOWDOWN_BEYOND_PLAIN_LIMIT: f32 = 1.25;
+/// The plain limit holds for the first ticks of every eight seconds, at all gateways together.
+const PLAIN_TICKS: u64 = 2 * TICKS as u64;
+const PLAIN_EVERY_TICKS: u64 = 160;
 const TICK: Duration = RECHECK;
 /// Rates are taken over this many ticks. A request that works longer has stalled, as in a failover, and
 /// no longer keeps others out.
@@ -43,7 +49,8 @@ const BEST_RATE_KEPT_A_TICK: f32 = 0.995;
 const OVERLOAD_LASTS_TICKS: u64 = 20;
 /// A smaller excess over the best rate may only show that a tenant's window has yet to grow.
 const FLOOD_FROM_TIMES: f32 = 1.75;
-const LONGEST_HOLD: Duration = PATIENCE.checked_div(2).unwrap();
+/// A window that has just narrowed has hidden the best rate, and a short queue costs little.
+const FLOOD_FROM_WAITING: u64 = 200;
 /// A starved gateway's requests may take this long, times the share of the time that it loses.
 const DELAY_WITH_NO_CORE: Duration = Duration::from_millis(1500);
 /// The rate of answers is a mean over about a second, since a starved gateway gives them in bursts.
@@ -53,8 +60,6 @@ const USUAL_KEPT_A_CALM_TICK: f32 = 0.99;
 /// It halves in a minute, so a queue that lasts for long is no longer put down to a slow spell.
 const USUAL_KEPT_A_CROWDED_TICK: f32 = 0.9994;
 const UNUSUAL_FROM_TIMES: f32 = 1.5;
-/// What arrives at once after a gateway has stalled looks unusual for `TICKS`, and is no surge.
-const LEAST_SURGE_TICKS: u64 = TICKS as u64 + 2;
 /// A tenant that sends nothing for ten seconds is forgotten.
 const TENANT_STAYS_TICKS: u64 = 200;
 
@@ -87,10 +92,12 @@ struct Load {
     waiting: u64,
     /// In `TICKS`, while it was not crowded.
     usual_arrivals: f32,
-    /// For how long it has been crowded by unusual arrivals.
-    surge_ticks: u64,
     /// Requests that end in a tick, of late.
     served: f32,
+    /// What a request took under the plain limit, as a share of `WINDOW`. Zero if none had to wait.
+    plain_time: f32,
+    /// For how long some have been waiting.
+    queue_ticks: u64,
 }
 
 impl Load {
@@ -109,13 +116,20 @@ impl Load {
         }
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
             self.learn_usual_arrivals();
-            let surges = self.is_crowded() && self.has_unusual_arrivals();
-            self.surge_ticks = if surges { self.surge_ticks + 1 } else { 0 };
             let ended = self.tick(number - 1).ended as f32;
             self.served = ended + (self.served - ended) * SERVED_KEPT_A_TICK;
             // Clients of a backlog that is clearing, or of a machine that is briefly slow, arrive no faster.
             let admitted = self.sum(|tick| tick.admitted) as f32;
             self.best_rate = admitted.max(self.best_rate * BEST_RATE_KEPT_A_TICK);
+            self.queue_ticks = if self.waiting > 0 { self.queue_ticks + 1 } else { 0 };
+            self.plain_time = match number % PLAIN_EVERY_TICKS {
+                _ if number < self.overloaded_until => 0.0,
+                PLAIN_TICKS if self.queue_ticks > TICKS as u64 => {
+                    self.working() as f32 / admitted.max(1.0)
+                }
+                ..=PLAIN_TICKS => 0.0,
+                _ => self.plain_time,
+            };
             let is_growing = self.sum(|tick| tick.arrived) as f32 > self.best_rate * 1.125;
             // Slow requests end about as fast as they stall. In a failover they pile up.
             let stalled: i64 = self.ticks.iter().map(|tick| tick.stalled).sum();
@@ -179,7 +193,10 @@ impl Load {
 
     fn most_held(&self) -> u64 {
         let usual = if self.has_unusual_arrivals() { 0 } else { self.usual_arrivals as u64 };
-        usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate() + self.not_working()
+        let plain = usual.clamp(ALWAYS_AT_WORK, MOST_MARGIN) + self.allowed_by_rate();
+        // Requests that are slow by themselves need more at work, and then share commits and syncs.
+        let time = self.plain_time * SLOWDOWN_BEYOND_PLAIN_LIMIT;
+        plain.max((self.sum(|tick| tick.admitted) as f32 * time) as u64) + self.not_working()
     }
 
     fn begin_work(&mut self) {
@@ -216,7 +233,8 @@ impl Loads {
             let is_spared = ahead == 0 && waited >= TICK && !self.tenants.values().all(is_open);
             return (!is_spared || waited >= PATIENCE) && self.all.turns_away(waited, ahead, false);
         }
-        let is_flood = self.all.sum(|it| it.arrived) as f32 > self.all.best_rate * FLOOD_FROM_TIMES;
+        let is_flood = self.all.sum(|it| it.arrived) as f32 > self.all.best_rate * FLOOD_FROM_TIMES
+            && self.all.waiting > FLOOD_FROM_WAITING;
         self.all.turns_away(waited, ahead, !is_flood)
     }
 
@@ -286,8 +304,13 @@ impl Gate {
     }
 
     /// Changes the gateway's load and the tenant's alike. `work` is that of a request that has ended.
-    /// Returns the tick.
-    fn update(&self, tenant: TenantId, work: Option<Duration>, change: impl Fn(&mut Load)) -> u64 {
+    /// Returns the tick, and the window's rest after a turn.
+    fn update(
+        &self,
+        tenant: TenantId,
+        work: Option<Duration>,
+        change: impl Fn(&mut Load),
+    ) -> (u64, Duration) {
         let mut loads = self.loads.lock();
         let now = self.now();
         let tick = (now.as_millis() / TICK.as_millis()) as u64;
@@ -298,23 +321,20 @@ impl Gate {
         let (its, window) = loads.tenants.entry(tenant).or_default();
         its.advance_to(tick);
         change(its);
-        let is_surge = its.surge_ticks >= LEAST_SURGE_TICKS;
-        let demand = Demand { now, at_work: its.working(), waiting: its.waiting, is_surge };
+        let (at_work, waiting) = (its.working(), its.waiting);
+        let demand = Demand { now, at_work, waiting, work: Work::Requests };
         if let Some(work) = work {
             window.note_turn(1, work.min(WINDOW), demand);
         }
-        // A window must get nobody refused. Behind a load balancer, clients pile up at the strictest.
-        let least = its.waiting as f32 * window.latest_time().div_duration_f32(LONGEST_HOLD);
-        let limit = window.limit(demand, has_neighbours);
-        let least = if window.is_timing() { 0 } else { least as u64 };
-        let cap = limit.map(|limit| limit.max(least) + its.not_working());
+        let cap = window.limit(demand, has_neighbours).map(|limit| limit + its.not_working());
+        let rest = window.rest(demand);
         if window.is_timing() {
             loads.all.ticks_of_work = 0.0;
         }
         drop(loads);
         let capacity = Budget::capacity_for_one_to_hold(most_held).min(self.most_requests);
         self.budget.resize(capacity, tenant, cap);
-        tick
+        (tick, rest)
     }
 
     pub async fn admit(self: &Arc<Self>, tenant: TenantId) -> S3Result<Pass> {
@@ -329,7 +349,7 @@ impl Gate {
             self.loads.lock().turns_away(tenant, waited, ahead)
         };
         pass.share = Some(self.budget.take_unless(tenant, 1, gives_up).await?);
-        let now = self.update(tenant, None, |load| {
+        let (now, _) = self.update(tenant, None, |load| {
             load.waiting -= 1;
             load.held += 1;
             load.tick(load.now).admitted += 1;
@@ -345,7 +365,7 @@ impl Pass {
     pub fn set_working(&mut self, is_working: bool) {
         if is_working != self.working_since.is_some() {
             let since = self.stop_working();
-            let now = self.gate.update(self.tenant, None, |load| {
+            let (now, _) = self.gate.update(self.tenant, None, |load| {
                 load.end_work(since);
                 if is_working {
                     load.begin_work();
@@ -365,15 +385,16 @@ impl Pass {
 
 impl Drop for Pass {
     fn drop(&mut self) {
-        if self.share.is_none() {
+        let Some(share) = self.share.take() else {
             self.gate.update(self.tenant, None, |load| load.waiting -= 1);
             return;
-        }
+        };
         let since = self.stop_working();
-        self.gate.update(self.tenant, Some(self.worked), |load| {
+        let (_, rest) = self.gate.update(self.tenant, Some(self.worked), |load| {
             load.end_work(since);
             load.held -= 1;
             load.tick(load.now).ended += 1;
         });
+        share.give_back_after(rest);
     }
 }

@@ -1,5 +1,7 @@
 //! The gate before a model of a cluster, in simulated time.
 
+mod crowds;
+mod floods;
 mod turns;
 
 use futures::future::join_all;

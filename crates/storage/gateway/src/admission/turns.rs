@@ -2,6 +2,7 @@
 //! of a batch. The gate counts a request once, though it may take thousands of such steps.
 //!
 //! They have a window apart from the tenant's requests, so its small ones wait behind none of them.
+//! Writes of chunks have a third window, since they can take seconds while all else is quick.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,11 +10,11 @@ use std::time::Duration;
 
 use keyfall_types::TenantId;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::window::{Demand, Window};
+use super::window::{Demand, Window, Work};
 use super::{Gate, WINDOW};
-use crate::budget::Budget;
+use crate::budget::{Budget, Share};
 
 /// About as much work as a small request.
 const BYTES_PER_COST: u64 = 128 << 10;
@@ -25,18 +26,24 @@ const STALLED_AT_TIMES: u32 = 4;
 const STALLED_AT_LATEST: Duration = Duration::from_secs(8);
 const MOST_STRAGGLERS: usize = 2;
 const BACKLOGS_IN_A_BURST: f32 = 4.0;
+const SHORTEST_TIMER: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
-    Chunk { bytes: u64 },
+    Read { bytes: u64 },
+    Write { bytes: u64 },
     Page { entries: u32 },
     KeyOfBatch,
 }
 
 impl Step {
+    pub fn takes_a_turn(self) -> bool {
+        self.cost().is_some()
+    }
+
     fn cost(self) -> Option<u64> {
         let cost = match self {
-            Self::Chunk { bytes } => 1 + bytes / BYTES_PER_COST,
+            Self::Read { bytes } | Self::Write { bytes } => 1 + bytes / BYTES_PER_COST,
             Self::Page { entries } => 1 + u64::from(entries) / ENTRIES_PER_COST,
             Self::KeyOfBatch => return Some(1),
         };
@@ -45,6 +52,11 @@ impl Step {
 }
 
 pub(crate) struct Turns {
+    writes: Queue,
+    others: Queue,
+}
+
+struct Queue {
     gate: Arc<Gate>,
     /// Only its queues and its caps are used.
     budget: Budget,
@@ -65,15 +77,17 @@ struct Steps {
 
 /// A step that has its turn, or waits for it.
 struct Turn<'a> {
-    turns: &'a Turns,
+    queue: &'a Queue,
     tenant: TenantId,
     cost: u64,
-    began: Option<(Instant, u64)>,
+    began: Option<((Instant, u64), Share)>,
+    /// The part of its time in which it only waited for its timer to be due.
+    idle: Duration,
 }
 
 impl Steps {
     fn demand(&self, now: Duration) -> Demand {
-        Demand { now, at_work: self.at_work, waiting: self.waiting, is_surge: false }
+        Demand { now, at_work: self.at_work, waiting: self.waiting, work: Work::CostlySteps }
     }
 
     fn set_stalled_aside(&mut self) {
@@ -95,38 +109,56 @@ impl Steps {
 
 impl Turns {
     pub fn new(gate: Arc<Gate>) -> Self {
-        Self { gate, budget: Budget::new(u64::MAX), tenants: Mutex::default() }
+        let queue = |gate| Queue { gate, budget: Budget::new(u64::MAX), tenants: Mutex::default() };
+        Self { writes: queue(gate.clone()), others: queue(gate) }
     }
 
     /// Runs `work` in the tenant's turn. It refuses nothing, since the request has been admitted.
     /// `work` must wait for no client, and for no other turn.
     pub async fn take<T>(&self, tenant: TenantId, step: Step, work: impl Future<Output = T>) -> T {
         let Some(cost) = step.cost() else { return work.await };
-        self.update(tenant, |steps, _| steps.waiting += cost);
-        let mut turn = Turn { turns: self, tenant, cost, began: None };
+        let queue = if let Step::Write { .. } = step { &self.writes } else { &self.others };
+        queue.update(tenant, |steps, _| steps.waiting += cost);
+        let mut turn = Turn { queue, tenant, cost, began: None, idle: Duration::ZERO };
         let look_for_stalls = |_, _| {
-            self.update(tenant, |_, _| ());
+            queue.update(tenant, |_, _| ());
             false
         };
-        let _share = self.budget.take_unless(tenant, cost, look_for_stalls).await;
-        self.update(tenant, |steps, _| {
+        let Ok(share) = queue.budget.take_unless(tenant, cost, look_for_stalls).await else {
+            return work.await;
+        };
+        let is_open = queue.update(tenant, |steps, _| {
             (steps.waiting, steps.at_work) = (steps.waiting - cost, steps.at_work + cost);
             steps.begun += 1;
-            steps.running.insert(*turn.began.insert((Instant::now(), steps.begun)), cost);
+            let began = (Instant::now(), steps.begun);
+            steps.running.insert(began, cost);
+            turn.began = Some((began, share));
+            steps.window.is_open()
         });
+        let timer = (!is_open).then(|| sleep(SHORTEST_TIMER));
         let outcome = work.await;
         // A cached chunk is ready at once, and costs only as it is sent. So the turn lasts until
         // this thread has run what was ahead of it, which includes the sending of earlier chunks.
-        tokio::task::yield_now().await;
+        // Behind a window it awaits a timer, which is also late while the thread leaves its sockets
+        // waiting or gets no core, as a neighbour's requests are.
+        match timer {
+            Some(timer) => {
+                turn.idle = timer.deadline().saturating_duration_since(Instant::now());
+                timer.await
+            }
+            None => tokio::task::yield_now().await,
+        }
         drop(turn);
         outcome
     }
+}
 
-    fn update(&self, tenant: TenantId, change: impl FnOnce(&mut Steps, Duration)) {
+impl Queue {
+    fn update<T>(&self, tenant: TenantId, change: impl FnOnce(&mut Steps, Duration) -> T) -> T {
         let (now, has_neighbours) = (self.gate.now(), self.gate.has_neighbours(tenant));
         let mut tenants = self.tenants.lock();
         let steps = tenants.entry(tenant).or_default();
-        change(steps, now);
+        let outcome = change(steps, now);
         steps.set_stalled_aside();
         let limit = steps.window.limit(steps.demand(now), has_neighbours);
         // The window narrows only once a turn has ended, and a whole burst could take long to drain.
@@ -134,19 +166,25 @@ impl Turns {
         let limit = limit.or(has_neighbours.then_some(burst));
         // Under the lock, or an older limit could replace this one.
         self.budget.resize(u64::MAX, tenant, limit.map(|limit| limit + steps.stalled));
+        outcome
     }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let cost = self.cost;
-        self.turns.update(self.tenant, |steps, now| {
-            let Some(began) = self.began else { return steps.waiting -= cost };
+        let Some((began, share)) = self.began.take() else {
+            return self.queue.update(self.tenant, |steps, _| steps.waiting -= cost);
+        };
+        let rest = self.queue.update(self.tenant, |steps, now| {
             match steps.running.remove(&began) {
                 Some(_) => steps.at_work -= cost,
                 None => steps.stalled -= cost,
             }
-            steps.window.note_turn(cost, began.0.elapsed(), steps.demand(now));
+            let took = began.0.elapsed().saturating_sub(self.idle);
+            steps.window.note_turn(cost, took, steps.demand(now));
+            steps.window.rest(steps.demand(now))
         });
+        share.give_back_after(rest);
     }
 }

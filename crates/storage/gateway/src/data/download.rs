@@ -160,7 +160,7 @@ async fn read(
     memory: Memory,
 ) -> S3Result<Bytes> {
     let read = pin!(backend.replicas.read(tenant, &chunk, demand));
-    let step = Step::Chunk { bytes: chunk.len.into() };
+    let step = Step::Read { bytes: chunk.len.into() };
     let plain = backend.turns.take(tenant, step, uncontained(read)).await;
     let plain = plain.map_err(store_failed)?;
     let bytes = plain.slice(wanted.start as usize..wanted.end as usize);

@@ -17,6 +17,7 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_replicas::Demand;
 use keyfall_types::KeyVersion;
 use s3s::{S3Result, s3_error};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use self::hashing::Hashing;
@@ -165,14 +166,28 @@ impl Chunks {
     async fn store(&mut self, chunk: Bytes, digests: &mut Hashing) -> S3Result {
         self.wait_until_storing(CHUNKS_IN_FLIGHT - 1).await?;
         self.backend.check_quota(self.owner.object.tenant)?;
-        digests.add(chunk.clone()).await?;
+        let step = Step::Write { bytes: chunk.len() as u64 };
+        if !step.takes_a_turn() {
+            digests.add(chunk.clone()).await?;
+            self.spawn_write(step, chunk, || ());
+            return Ok(());
+        }
+        // Hashing a large chunk and receiving the next cost as much as the write, so they wait for its turn.
+        let (begin, begun) = oneshot::channel();
+        self.spawn_write(step, chunk.clone(), move || _ = begin.send(()));
+        _ = begun.await;
+        digests.add(chunk).await
+    }
+
+    fn spawn_write(&mut self, step: Step, chunk: Bytes, on_turn: impl FnOnce() + Send + 'static) {
         let (backend, owner) = (self.backend.clone(), self.owner.clone());
         self.storing.push_back(tokio::spawn(async move {
-            let step = Step::Chunk { bytes: chunk.len() as u64 };
-            let write = backend.replicas.write(&owner, chunk);
+            let write = async {
+                on_turn();
+                backend.replicas.write(&owner, chunk).await
+            };
             backend.turns.take(owner.object.tenant, step, write).await.map_err(store_failed)
         }));
-        Ok(())
     }
 
     async fn wait_until_storing(&mut self, at_most: usize) -> S3Result {

@@ -4,7 +4,7 @@ use futures::FutureExt;
 
 use super::*;
 
-const CHUNK: Step = Step::Chunk { bytes: 1 << 20 };
+const CHUNK: Step = Step::Write { bytes: 1 << 20 };
 const PAGE: Step = Step::Page { entries: 1001 };
 const SECONDS: u64 = 12;
 
@@ -42,6 +42,28 @@ async fn costly_steps_keep_their_rate_and_a_quiet_tenants_p99_within_three_times
         assert!(beside <= alone * 3, "{beside:?} against {alone:?}");
         assert!(rate > most * 9 / 10, "{rate} of {most} a second");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_leave_short_queues_though_one_at_each_gateway_would_fill_the_cores() {
+    let site = Site::new(12, |_| ms(4));
+    let (rate, quiet) =
+        tokio::join!(rate_of_steps(&site, 480, CHUNK, 4, 0), site.steady(QUIET, 240, SECONDS));
+    let beside = p99(quiet[480..].to_vec());
+    assert!(beside <= ms(5) * 3 && rate > 1000, "{beside:?} beside {rate} a second");
+}
+
+#[tokio::test(start_paused = true)]
+async fn chunks_that_began_with_nobody_beside_them_do_not_pass_for_the_usual_load() {
+    let site = Site::new(3, |_| ms(4));
+    let quiet = async |nth: u64| {
+        sleep(ms(6000 + nth * 10)).await;
+        site.request(QUIET, nth).await
+    };
+    let (_, quiet) =
+        tokio::join!(rate_of_steps(&site, 300, CHUNK, 4, 1), join_all((0..600).map(quiet)));
+    let beside = p99(quiet[100..].to_vec());
+    assert!(beside <= ms(5) * 3, "{beside:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -119,11 +141,20 @@ async fn a_step_that_hangs_or_is_dropped_holds_no_other_up_for_long() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cached_chunks_turn_waits_for_a_timer_only_behind_a_window() {
+    for (turns, least) in [(Turns::new(gate()), Duration::ZERO), (turns_being_timed().await, ms(1))]
+    {
+        let began = turns.take(GREEDY, CHUNK, async { Instant::now() }).await;
+        assert_eq!(began.elapsed(), least);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn small_chunks_and_other_tenants_wait_for_no_turn() {
     let (turns, began) = (turns_being_timed().await, Instant::now());
     let mut running = Box::pin(turns.take(GREEDY, CHUNK, std::future::pending::<()>()));
     assert!((&mut running).now_or_never().is_none());
-    turns.take(GREEDY, Step::Chunk { bytes: 133_000 }, async {}).await;
+    turns.take(GREEDY, Step::Write { bytes: 133_000 }, async {}).await;
     turns.take(QUIET, CHUNK, async {}).await;
     assert_eq!(began.elapsed(), Duration::ZERO);
 }
@@ -161,8 +192,7 @@ async fn chunks_that_turn_slow_by_themselves_do_not_end_up_going_one_at_a_time()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: reads-wait-behind-stalled-writes"]
 async fn a_page_does_not_wait_long_behind_its_tenants_stalled_writes() {
     let longest = longest_page(64, 7000).await;
-    assert!(longest < ms(10_000), "open bug: reads-wait-behind-stalled-writes: {longest:?}");
+    assert!(longest < ms(10), "{longest:?}");
 }

@@ -1,0 +1,65 @@
+# A window is a share of the backlog, and can be under one turn
+
+**Problem.** With [turns by cost](turns-by-cost.md), a quiet tenant fared worse beside a flood of small PUTs than with curbs, and [a rule for surges](surges-under-a-usual-second.md) won back only some of that.
+Beside large downloads, uploads and listings it missed the goal of three times its own p99 by far.
+
+All real figures are from release builds without link-time optimisation. Each cluster had its cores to itself, while compilers filled the rest of the machine.
+A p99 is that of a usual second unless it says otherwise, and times are in ms.
+
+## The trace
+
+Twelve nodes share four cores, and 512 clients each pick a gateway at random for every PUT, as behind a load balancer. Each window logged its phases.
+
+| Seen in one run | Cause |
+|---|---|
+| Six gateways began a timing within 130 ms of the flood's start. Three did so 0.4 to 1 s late, one after 17 s, and two never | The tenant had loaded its data seven seconds before, which still counted as usual |
+| They took 50 to 108 ms for the unqueued time, which is about 4 | The others were not timing, so the cluster's queue never drained |
+| Windows were then 16 to 93 requests wide, where the gate lets in about 24 | They held nothing back |
+| The median demand at a gateway was 11 to 14, and the mean 40 | With a limit of a fixed size, clients pile up at the strictest gateway. The others see no backlog, and learn the flood as usual |
+
+So both suspects were real, but the cause lay deeper. The rule for surges needed 300 ms of crowding at each gateway, and by then the clients had moved to a few. It is deleted.
+The model had missed all this because its requests all took the same time. With times that vary and a load of data before, the old code gives a quiet p99 of 124 to 152 ms there.
+
+## What any law can reach
+
+A trial build gave the noisy tenant one turn at each gateway, and a fixed rest after each. Each cell is three seconds of one run: the quiet reads' median and p99, and the noisy tenant's rate. Alone, those reads took 2.9, and 4.2 to 5.4.
+
+| Rest | 512 PUTs, a second | 300 downloads, MB/s | 72 uploads, MB/s | 96 listings, MB/s |
+|---|---|---|---|---|
+| No window | 45 to 80, 135 to 242: about 2,200 | 102, 193: 5,652 | 328, 1,245: 229 | 28, 78: 230 |
+| None | 9.2, 24: 1,111 | 12, 26: 5,753 | 21, 51: 201 | 6.8, 18: 127 |
+| 2 ms | 6.7, 21: 1,169 | 3.3, 6: 955 | 11, 31: 210 | 6.3, 20: 109 |
+| 5 ms | 5.4, 12: 1,009 | | 11, 33: 187 | 4.1, 12: 101 |
+| 10 ms | 4.7, 13: 704 | | 7.4, 21: 159 | 2.7, 9: 77 |
+| 20 ms | Refused | | 5.1, 16: 137 | 2.9, 7: 44 |
+
+**One turn at each gateway already fills the cores, and misses the goal with every load.** A quiet request is a chain of wake-ups in several processes, and each waits for a core. So a window must be able to leave cores idle, which the noisy tenant pays for.
+
+## The changes
+
+| Change | What it gains by itself |
+|---|---|
+| **A window is a share of the demand.** A gateway that gets more of the clients serves more of them | The median demand was 35 to 50 at each gateway, so all go on timing together |
+| **A load that pauses for 3 s is a new one,** and what ends beyond 1.5 times the usual rate counts towards a backlog | Without the first, the model's quiet p99 stayed at 152 to 161. With it, it is 16 to 24, against 8 alone |
+| **What a stall kept away is owed** to the usual load | After stalls of 1.2 s, the reference load's mean wait at the gate was 63 to 70 beside others, against 39 alone. Now they are equal |
+| **A window rests between turns,** down to a quarter of one. A timing has a third | The table above |
+| **Timings follow after 0.5, 1, 2 and 4 s,** and none may find a time above that with the queue | In the model with 24 gateways, three early timings left a quiet p99 of 82, and this 25. It was 252 |
+| **A tenant whose backlog grows in two timings running is let go** for up to 12 s | Steady loads behind a timing that was too quick waited up to a second, in 4 of 72 cases. Now none waits |
+| **A cached chunk's turn awaits a timer** and not a yield. A yield took under 0.1 ms on full cores | Quiet reads beside downloads went from 24, 56 to about 7, 20, together with the rests |
+| **A large chunk is hashed only in its turn,** and the next is received only then | The first three seconds of 72 uploads had quiet medians of 295, 37 and 19 without it, and 80, 7 and 16 with it, in one run each. Another run with it began with 123. Later seconds were alike |
+| **Quick costly steps may slow by a quarter,** where requests may by half | Beside downloads the p99 went from 13 and 14 to 7, and beside uploads the median from 11 to 6, in one run each |
+
+## What failed
+
+| Try | Result |
+|---|---|
+| Take the mean of the turns that end within a timing | Only quick ones do. A steady load of 130 ms was timed at 3 |
+| Let a tenant go after one timing in which its backlog grew | Gateways whose first timings ended on both sides of a mark then timed apart, and let a flood go |
+| Count a growth of 16 turns | A deep queue that drains into one gateway is more. Windows collapsed at two of seven settings of the clock, and at none of eight with 32 |
+| Finish each timing though the backlog grows | Timings took 300 ms of each 500, and a steady load was refused |
+| Time nothing until the time before has passed again | No gain with 24 gateways, and slow chunks kept a quarter of their rate |
+| Let quick steps grow by a tenth a round | The best real figures for uploads (5, 20), but chunks kept only 88% of their rate in the model |
+| Drop the widening with the backlog | Clients piled up again, and some were refused |
+| A shorter target than 1.5 times for requests | No gain on real cores |
+
+Not built: a window that follows the neighbours' own times. They showed the queue best, but a neighbour whose requests turn slow by themselves could then hold others back.
