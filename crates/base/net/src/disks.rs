@@ -47,7 +47,7 @@ impl Net {
     pub fn for_disk(&self, number: u8, runtime: Handle) -> Self {
         let (node, node_runtime) = (self.host.clone(), Handle::current());
         let attachment = Attachment { node, node_runtime, runtime };
-        let host = Host::with(self.me().with_disk(number), Some(attachment));
+        let host = Host::with(self.me().node().disk(number).member(), Some(attachment));
         self.host.disks.write().insert(number, host.clone());
         Self { host, ..self.clone() }
     }

@@ -317,10 +317,12 @@ impl Net {
         // Other lanes carry long polls and bulk work, which say nothing about latency.
         let timed = lane == Lane::Foreground && method != Ping::METHOD;
         let mut stopwatch = timed.then(|| Stopwatch::start(&self.host, to, method));
-        let reply = match self.host.attachment.as_ref().filter(|it| it.node.id == to.node()) {
+        let reply = match self.host.attachment.as_ref().filter(|it| it.node.id.node() == to.node())
+        {
             Some(Attachment { node, .. }) => {
-                let call =
-                    async { self.call_here(&*node.disk(to.disk())?, message, timeout).await };
+                let call = async {
+                    self.call_here(&*node.disk(to.disk().number)?, message, timeout).await
+                };
                 call.await.inspect(|_| self.host.peers.answered(to))
             }
             None => {
@@ -374,7 +376,7 @@ impl Net {
     ) -> Result<(FormatVersion, Payload), RpcError> {
         let kind = message.kind();
         let began = Instant::now();
-        let disks = Ends { from: self.me().disk(), to: to.disk() };
+        let disks = Ends { from: self.me().disk().number, to: to.disk().number };
         #[cfg_attr(not(feature = "memory"), expect(unused_mut))]
         let mut encode = |version: FormatVersion| {
             let left = timeout.saturating_sub(began.elapsed()).as_millis();

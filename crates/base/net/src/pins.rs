@@ -39,7 +39,10 @@ impl Pins {
     pub fn admit(&self, node: NodeId, shown: Shown) -> bool {
         let is_admitted = shown.join_by.is_none() || {
             let known = self.known.read();
-            known.by_node.get(&node.node()).is_none_or(|pin| pin.admits(shown, known.current_at))
+            known
+                .by_node
+                .get(&node.node().first_disk())
+                .is_none_or(|pin| pin.admits(shown, known.current_at))
         };
         if !is_admitted {
             self.warn_of(node);

@@ -27,7 +27,7 @@ macro_rules! numbers {
 }
 
 numbers! {
-    /// A storage or key node, as its certificates name it, or a further disk of one. Never reused.
+    /// A member of the cluster: a key node, or one [disk](crate::DiskId) of a storage node. Never reused.
     NodeId(u32);
     /// One life of a node's disk, from 1. An empty or rolled-back disk starts the next (rule 11).
     Incarnation(u32);
@@ -93,52 +93,6 @@ byte_strings! {
     VersionId(16);
     /// A multipart upload.
     UploadId(16);
-}
-
-/// Each disk of a storage node is a member of the cluster. Disk 0, the data directory, has the node's own id.
-impl NodeId {
-    /// Decimal, so that people can read an id: 2000007 is disk 2 of node 7.
-    const PER_DISK: u32 = 1_000_000;
-
-    /// The node that has this disk.
-    #[must_use]
-    pub const fn node(self) -> Self {
-        Self(self.0 % Self::PER_DISK)
-    }
-
-    pub const fn whole_node(self) -> WholeNode {
-        WholeNode(self.node())
-    }
-
-    pub const fn disk(self) -> u8 {
-        (self.0 / Self::PER_DISK) as u8
-    }
-
-    #[must_use]
-    pub const fn with_disk(self, disk: u8) -> Self {
-        Self(self.node().0 + disk as u32 * Self::PER_DISK)
-    }
-
-    /// Such a member holds only copies. It has no gateway, no range and no access log.
-    pub const fn is_further_disk(self) -> bool {
-        self.0 >= Self::PER_DISK
-    }
-
-    /// Whether none of `others` is on the same node.
-    pub fn is_apart_from(self, others: &[Self]) -> bool {
-        others.iter().all(|other| other.node() != self.node())
-    }
-}
-
-/// A node with all its disks. What they share, such as a link or a clock, is judged and counted by this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WholeNode(NodeId);
-
-impl WholeNode {
-    /// Its entry in the view has the node's name and address, even while that disk is down.
-    pub const fn first_disk(self) -> NodeId {
-        self.0
-    }
 }
 
 impl ChunkId {

@@ -1,6 +1,7 @@
 //! Identifiers and small values that every layer shares.
 
 mod backoff;
+mod disks;
 pub mod duration;
 mod format;
 mod group_id;
@@ -9,6 +10,7 @@ mod sizes;
 mod time;
 
 pub use backoff::{Backoff, jittered};
+pub use disks::{DiskId, WholeNode};
 pub use format::with::*;
 pub use format::{
     FormatVersion, from_marked, is_default_before_v5, is_default_before_v6, is_default_before_v7,

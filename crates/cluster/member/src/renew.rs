@@ -63,7 +63,7 @@ impl Outbox {
 fn until_turn(now: Timestamp, period: Duration, me: NodeId, nodes: usize) -> Duration {
     let period_ms = (period.as_millis() as u64).max(1);
     let cohorts = nodes.div_ceil(NODES_PER_COHORT).max(1) as u64;
-    let turn_ms = u64::from(me.node().0) % cohorts * period_ms / cohorts;
+    let turn_ms = u64::from(me.node().first_disk().0) % cohorts * period_ms / cohorts;
     // Or a renewal that is a little early for its turn would be followed at once by another.
     let latest_ms = period_ms + period_ms / 10;
     Duration::from_millis(latest_ms - (now.0 % period_ms + latest_ms - turn_ms) % period_ms)

@@ -415,15 +415,17 @@ mod tests {
         view.conditions.insert(NodeId(2), Condition { limp, ..Condition::default() });
         let partners = by_node([2, 3, 4].map(NodeId));
         let silent = unexplained(&view, &partners, |node| node != NodeId(4));
-        assert_eq!(silent, [NodeId(3).whole_node()]);
+        assert_eq!(silent, [NodeId(3).node()]);
     }
 
     #[test]
     fn a_partner_is_silent_once_and_only_if_all_its_disks_are() {
-        let disks = [2, 3].into_iter().flat_map(|id| (0..4).map(move |n| NodeId(id).with_disk(n)));
-        let is_silent = |disk| disk != NodeId(3).with_disk(2);
+        let disks = [2, 3]
+            .into_iter()
+            .flat_map(|id| (0..4).map(move |n| NodeId(id).node().disk(n).member()));
+        let is_silent = |disk| disk != NodeId(3).node().disk(2).member();
         let silent = unexplained(&ClusterView::default(), &by_node(disks), is_silent);
-        assert_eq!(silent, [NodeId(2).whole_node()]);
+        assert_eq!(silent, [NodeId(2).node()]);
     }
 
     #[tokio::test(start_paused = true)]

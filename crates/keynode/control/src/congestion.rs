@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, WholeNode};
 
 /// Well under the waits at which calls begin to multiply, by probes, hedges and relays.
 pub const TOLERATED_QUEUEING_MS: f64 = 25.0;
@@ -25,7 +25,7 @@ const GAIN: f64 = 0.25;
 #[derive(Default)]
 pub struct Congestion {
     /// Reported in this second.
-    queueing_ms: BTreeMap<NodeId, u32>,
+    queueing_ms: BTreeMap<WholeNode, u32>,
     congested_s: u32,
     most_at_work: Option<f64>,
 }

@@ -70,7 +70,7 @@ impl Reading {
         {
             if facts.summed.is_some() {
                 let gain = |(node, report): &(NodeId, DiskReport)| {
-                    let disks = state.view.disks_beside(*node).filter_map(|disk| {
+                    let disks = state.view.disks_of(node.node()).filter_map(|disk| {
                         let done = earlier.done_by(disk, tenant, job);
                         (done.is_some() || !state.view.is_evicted(disk)).then_some(done)
                     });

@@ -50,7 +50,7 @@ impl Locality {
 
     pub fn count_received(&self, from: NodeId, tenant: TenantId, group: &Group) {
         // A copy stands for all of its chunk's copies, shared among those that crossed the network.
-        let sent = group.nodes().filter(|node| node.node() != from).count();
+        let sent = group.nodes().filter(|node| node.node().first_disk() != from).count();
         let to_mean = if from == self.me { 0.0 } else { group.members.len() as f64 / sent as f64 };
         let new = || Ok::<_, Infallible>(Arc::default());
         let Ok(tally) = self.tallies.get_or_insert_with(&tenant, new);
@@ -67,7 +67,8 @@ impl Locality {
         let mut known = self.own_groups.lock();
         known.take_if(|(revision, _)| *revision < view.revision);
         let (_, groups) = known.get_or_insert_with(|| {
-            let is_own = |group: &Group| group.nodes().any(|disk| disk.node() == self.me);
+            let is_own =
+                |group: &Group| group.nodes().any(|disk| disk.node().first_disk() == self.me);
             let own = view.groups.iter().filter(|(_, group)| is_own(group));
             (view.revision, own.map(|(id, _)| *id).collect())
         });

@@ -162,7 +162,8 @@ async fn change_by_name(
     }
     let order_id = order.id;
     if change != NodeChange::Resume {
-        let is_meant = |id: &NodeId| *id == node || !names_the_disk && id.node() == node;
+        let is_meant =
+            |id: &NodeId| *id == node || !names_the_disk && id.node().first_disk() == node;
         let meant = cluster.nodes().iter().map(|it| it.id).filter(is_meant).collect();
         cluster.unconfirmed_orders.lock().insert(order_id, meant);
     }

@@ -288,7 +288,7 @@ impl Inventory {
         };
         let disks = self.nodes.iter().flat_map(|node| {
             node.further_disks().map(move |(number, _)| Founder {
-                id: node.id.with_disk(number),
+                id: node.id.node().disk(number).member(),
                 name: disk_name(&node.name, number),
                 ..founder(node)
             })

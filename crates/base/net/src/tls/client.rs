@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::{FormatVersion, NodeId, WholeNode};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -19,7 +19,7 @@ pub(crate) struct Client {
     host: Arc<Host>,
     identity: watch::Sender<Identity>,
     resolver: Resolver,
-    links: Mutex<HashMap<(NodeId, Lane), Arc<Link>>>,
+    links: Mutex<HashMap<(WholeNode, Lane), Arc<Link>>>,
 }
 
 impl Client {
@@ -81,8 +81,12 @@ impl Client {
         }
         let identity = self.identity.borrow().clone();
         let _there = caller.attachment.as_ref().map(|it| it.node_runtime.enter());
-        let (link, call) =
-            Link::open(&self.host, self.resolver.clone(), Route { node, lane, address }, identity);
+        let (link, call) = Link::open(
+            &self.host,
+            self.resolver.clone(),
+            Route { node: node.first_disk(), lane, address },
+            identity,
+        );
         links.insert((node, lane), link);
         Ok(call)
     }

@@ -182,7 +182,7 @@ impl Connection {
             // A key node's call is part of work that was admitted already.
             let lane = if self.carries_load() { self.lane } else { Lane::Consensus };
             let (server, shown) = (host.clone(), self.shown);
-            let peer = Peer { node: self.peer.node.with_disk(disks.from), ..self.peer };
+            let peer = Peer { node: self.peer.node.node().disk(disks.from).member(), ..self.peer };
             let serve = move || {
                 let admit = |(due, deadline)| host.shedder.admit(peer.node, lane, due, deadline);
                 let reply = timing.map_or(Ok(()), admit);

@@ -43,7 +43,7 @@ struct Relay {
 
 async fn relay(net: &Net, target: String) -> Arc<Relay> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    for id in [B, B.with_disk(1)] {
+    for id in [B, B.node().disk(1).member()] {
         net.set_address(id, listener.local_addr().unwrap().to_string());
     }
     let relay = Arc::new(Relay::default());
@@ -288,7 +288,7 @@ async fn disks_share_one_connection_and_stop_one_by_one() {
     let relay = relay(&caller, b_address).await;
     let call = |to| caller.call(to, hello(), PATIENT);
     assert_eq!(call(B).await.unwrap(), "3000001 0");
-    assert_eq!(call(B.with_disk(1)).await.unwrap(), "3000001 1");
+    assert_eq!(call(B.node().disk(1).member()).await.unwrap(), "3000001 1");
     assert_eq!(call(start_disk(&a, 2).me()).await.unwrap(), "3000001 2");
 
     let stopping = served[0].clone();
@@ -298,7 +298,10 @@ async fn disks_share_one_connection_and_stop_one_by_one() {
     });
     assert_eq!(call(B).await, Err(RpcError::Broken));
     assert!(matches!(call(B).await, Err(RpcError::Unreachable(_))) && caller.is_silent(B));
-    assert!(call(B.with_disk(1)).await.is_ok() && !caller.is_silent(B.with_disk(1)));
+    assert!(
+        call(B.node().disk(1).member()).await.is_ok()
+            && !caller.is_silent(B.node().disk(1).member())
+    );
     start_disk(&b, 0);
     assert!(call(B).await.is_ok());
     assert_eq!(relay.accepted.load(SeqCst), 1);
@@ -341,7 +344,7 @@ async fn a_disk_that_hangs_leaves_the_connection_to_the_others() {
     let is_refused =
         async || call(B, Duration::from_millis(100)).await == Err(RpcError::Overloaded);
     eventually(is_refused).await;
-    assert!(call(B.with_disk(1), PATIENT).await.is_ok());
+    assert!(call(B.node().disk(1).member(), PATIENT).await.is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,12 +22,12 @@ pub fn count_nodes(disks: impl IntoIterator<Item = NodeId>) -> usize {
 /// The first of these disks on each node, to stand for that node.
 pub fn one_of_each_node(disks: impl IntoIterator<Item = NodeId>) -> impl Iterator<Item = NodeId> {
     let mut seen = BTreeSet::new();
-    disks.into_iter().filter(move |disk| seen.insert(disk.whole_node()))
+    disks.into_iter().filter(move |disk| seen.insert(disk.node()))
 }
 
 pub fn by_node(disks: impl IntoIterator<Item = NodeId>) -> BTreeMap<WholeNode, Vec<NodeId>> {
     let mut nodes = BTreeMap::<_, Vec<_>>::new();
-    disks.into_iter().for_each(|disk| nodes.entry(disk.whole_node()).or_default().push(disk));
+    disks.into_iter().for_each(|disk| nodes.entry(disk.node()).or_default().push(disk));
     nodes
 }
 
@@ -54,9 +54,10 @@ impl ClusterView {
         nodes.filter(|(_, node)| node.kind == NodeKind::Storage)
     }
 
-    /// All disks of the node that `id` is on, evicted ones too, from disk 0 on.
-    pub fn disks_beside(&self, id: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        let highest = self.nodes.get_max().map_or(0, |(id, _)| id.disk());
-        (0..=highest).map(move |disk| id.with_disk(disk)).filter(|id| self.nodes.contains_key(id))
+    /// All disks of the node, evicted ones too, from disk 0 on.
+    pub fn disks_of(&self, node: WholeNode) -> impl Iterator<Item = NodeId> + '_ {
+        let highest = self.nodes.get_max().map_or(0, |(id, _)| id.disk().number);
+        let disks = (0..=highest).map(move |number| node.disk(number).member());
+        disks.filter(|id| self.nodes.contains_key(id))
     }
 }

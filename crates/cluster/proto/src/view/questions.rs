@@ -66,12 +66,12 @@ impl ClusterView {
     /// Whom an order for `name` is for: one member, or every disk of a node.
     pub fn addressee(&self, name: &str) -> ControlResult<NodeId> {
         let id = self.node_named(name)?;
-        Ok(if self.nodes[&id].name == name { id } else { id.with_disk(EVERY_DISK) })
+        Ok(if self.nodes[&id].name == name { id } else { id.node().disk(EVERY_DISK).member() })
     }
 
     pub fn members_meant_by(&self, addressee: NodeId) -> Vec<NodeId> {
-        match addressee.disk() {
-            EVERY_DISK => self.disks_beside(addressee).collect(),
+        match addressee.disk().number {
+            EVERY_DISK => self.disks_of(addressee.node()).collect(),
             _ => vec![addressee],
         }
     }
@@ -121,7 +121,7 @@ impl ClusterView {
     }
 
     pub fn stolen_disks(&self, theft: &Theft) -> Vec<NodeId> {
-        theft.stolen().node().into_iter().flat_map(|id| self.disks_beside(id)).collect()
+        theft.stolen().node().into_iter().flat_map(|id| self.disks_of(id.node())).collect()
     }
 
     pub fn token_names(&self) -> impl Iterator<Item = &str> {

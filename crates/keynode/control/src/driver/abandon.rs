@@ -59,7 +59,7 @@ impl Service {
     ) -> ControlResult<()> {
         let blocker = async |id: &NodeId| {
             // A process answers for its dead disks too. If it renews for another, the lease alone decides.
-            let renews = state.view.disks_beside(*id).any(|it| it != *id && state.view.is_up(it));
+            let renews = state.view.disks_of(id.node()).any(|it| it != *id && state.view.is_up(it));
             let runs = !renews
                 && !state.view.is_abandoned(*id)
                 && self.net.is_running(*id, PING_TIMEOUT).await;

@@ -25,7 +25,8 @@ impl Service {
         if self.net.identity().is_none() {
             return Ok(request);
         }
-        let (state, peer) = (self.read().await?, Peer { node: peer.node.node(), ..peer });
+        let (state, peer) =
+            (self.read().await?, Peer { node: peer.node.node().first_disk(), ..peer });
         let has_started =
             state.view.nodes.get(&peer.node).is_some_and(|node| node.start > Start(0));
         // A restored control has forgotten who had started.

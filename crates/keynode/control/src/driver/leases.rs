@@ -50,7 +50,9 @@ impl Service {
         self.handle_relayed(Self::pin_host);
         self.handle(|service, peer, request| service.renew(peer.node, request));
         self.handle(|service, peer, RenewDisks(disks)| {
-            let renew = |(disk, request)| service.clone().renew(peer.node.with_disk(disk), request);
+            let renew = |(disk, request)| {
+                service.clone().renew(peer.node.node().disk(disk).member(), request)
+            };
             futures::future::try_join_all(disks.into_iter().map(renew))
         });
         self.handle(Self::relay_renewal);
@@ -118,7 +120,7 @@ impl Service {
                 && !state.members.is_registered(id, request.nonce)
         });
         // A disk takes its node's other disks along to a new address.
-        let disks = state.view.disks_beside(id).map(|disk| (disk, &state.view.nodes[&disk]));
+        let disks = state.view.disks_of(id.node()).map(|disk| (disk, &state.view.nodes[&disk]));
         let elsewhere =
             disks.filter(|(disk, it)| *disk != id && it.up && it.address != request.address);
         for (id, node) in

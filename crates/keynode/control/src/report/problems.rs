@@ -67,9 +67,9 @@ impl Reporter {
         };
         // If the whole node was given up, it is named once, and one order covers all its disks.
         let name = |id: NodeId| {
-            let mut disks = state.view.disks_beside(id).map(|disk| &state.view.nodes[&disk]);
+            let mut disks = state.view.disks_of(id.node()).map(|disk| &state.view.nodes[&disk]);
             let has_member = disks.any(|disk| disk.membership == Membership::Member);
-            if has_member { self.name(id) } else { state.view.node_name(id.whole_node()) }
+            if has_member { self.name(id) } else { state.view.node_name(id.node()) }
         };
         let blocker = |name: &str| {
             let advice = format!(

@@ -25,7 +25,11 @@ impl Reporter {
             let stays = view.nodes[&member].membership == Membership::Member;
             (stays && view.witnesses_up(group).count() < group.code().majority()).then_some(member)
         });
-        self.way_without_all(short.unwrap_or(disk), name, &Vec::from_iter(view.disks_beside(disk)))
+        self.way_without_all(
+            short.unwrap_or(disk),
+            name,
+            &Vec::from_iter(view.disks_of(disk.node())),
+        )
     }
 
     /// `name` stands for `disks`, of which `hardest` is the hardest to spare.

@@ -62,7 +62,7 @@ pub(super) fn thefts_of_node(
     disk: NodeId,
 ) -> impl Iterator<Item = (u64, &Theft)> {
     let all = view.thefts.iter().map(|(number, it)| (*number, &**it));
-    all.filter(move |(_, it)| it.missing_node() == Some(disk.with_disk(0)))
+    all.filter(move |(_, it)| it.missing_node() == Some(disk.node().first_disk()))
 }
 
 pub(super) fn note_return_of_stolen(view: &mut ClusterView, disk: NodeId) {

@@ -171,7 +171,7 @@ fn act(world: &mut World, backup: &State, random: &mut SmallRng) {
     let may_start = view.is_storage(node) && !world.state.recovery.was_restored();
     match random.random_range(0..20) {
         0..3 if may_stop => world.kill(node.0),
-        3 if may_stop => view.disks_beside(node).for_each(|disk| world.kill(disk.0)),
+        3 if may_stop => view.disks_of(node.node()).for_each(|disk| world.kill(disk.0)),
         4 if may_start => _ = world.start(node.0),
         5 | 6 if may_start => _ = world.wipe(node.0),
         7 if runs => {

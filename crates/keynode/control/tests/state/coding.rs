@@ -137,16 +137,18 @@ fn no_node_has_two_seats_of_a_group_on_its_disks() {
     for code in SHARDED {
         let mut world = World::new(7);
         for node in 11..18 {
-            (1..3).for_each(|disk| _ = world.start(NodeId(node).with_disk(disk).0));
+            (1..3).for_each(|disk| _ = world.start(NodeId(node).node().disk(disk).member().0));
         }
         world.set_code(code);
         world.finish_group_moves();
         assert_apart(&world);
         assert!(unevenness(&world, code, 6) <= 1);
-        world.kill(NodeId(12).with_disk(1).0);
+        world.kill(NodeId(12).node().disk(1).member().0);
         world.waited = HOUR;
         world.finish_departures();
-        assert!(world.state.view.groups_kept_on(NodeId(12).with_disk(1)).next().is_none());
+        assert!(
+            world.state.view.groups_kept_on(NodeId(12).node().disk(1).member()).next().is_none()
+        );
         assert_apart(&world);
     }
 }

@@ -54,7 +54,7 @@ fn eight_of_150_nodes_seldom_include_a_whole_group_even_after_replacements() {
 fn further_disks_leave_whole_nodes_in_their_few_triples() {
     let mut world = World::new(30);
     for node in (11..41).map(NodeId) {
-        (1..6).for_each(|disk| _ = world.start(node.with_disk(disk).0));
+        (1..6).for_each(|disk| _ = world.start(node.node().disk(disk).member().0));
     }
     world.finish_group_moves();
     let groups = world.state.view.groups.values();

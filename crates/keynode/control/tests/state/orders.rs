@@ -73,7 +73,7 @@ fn orders_for_a_node_and_for_one_of_its_disks_overtake_each_other() {
         ("node-11/0", "node-11/1", false),
     ] {
         let mut world = World::new(3);
-        world.start(NodeId(11).with_disk(1).0);
+        world.start(NodeId(11).node().disk(1).member().0);
         let [evicted, resumed] =
             [evicted, resumed].map(|it| world.state.view.addressee(it).unwrap());
         let evict =

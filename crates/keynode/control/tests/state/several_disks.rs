@@ -16,7 +16,7 @@ use crate::outages::abandon;
 use crate::world::{KEY_NODES, TENANT, World, order};
 
 pub fn disk(node: u32, number: u8) -> u32 {
-    NodeId(node).with_disk(number).0
+    NodeId(node).node().disk(number).member().0
 }
 
 /// Node 11 has the first count of disks, node 12 the second, and so on.
@@ -53,7 +53,7 @@ fn a_move_to_the_node_of_another_member_is_refused() {
     let mut world = world_of(&[2, 2, 2]);
     let (id, group) = world.state.view.groups.get_min().unwrap().clone();
     let [from, other] = [0, 1].map(|seat| group.members[seat].node);
-    let step = Move { from, to: other.with_disk(1 - other.disk()) };
+    let step = Move { from, to: other.node().disk(1 - other.disk().number).member() };
     world.apply(Command::Plan(vec![Step::StartMove(id, group.epoch, step)])).unwrap();
     assert_eq!(world.state.view.groups[&id], group);
 }

@@ -22,13 +22,13 @@ const USUAL_PLACE: Place = Place { segments_depth: 1, catalog_depth: 1, site: 1 
 
 /// Nodes 1 to 5 vote, 6 to 9 are learners, and the rest store.
 pub fn founder(id: NodeId) -> Founder {
-    let node = id.node().0;
+    let node = id.node().first_disk().0;
     let kind = match node {
         ..6 => NodeKind::KeyVoter,
         6..10 => NodeKind::KeyLearner,
         _ => NodeKind::Storage,
     };
-    let disk = if id.is_further_disk() { format!("/{}", id.disk()) } else { String::new() };
+    let disk = if id.is_further_disk() { format!("/{}", id.disk().number) } else { String::new() };
     let (name, zone) = (format!("node-{node}{disk}"), format!("zone-{node}"));
     Founder { id, name, kind, address: String::new(), zone }
 }
@@ -55,7 +55,7 @@ impl Run {
                 }
             }
             12 => {
-                let new = self.pick([NodeId(4), NodeId(6), NodeId(19), id.with_disk(1)]);
+                let new = self.pick([NodeId(4), NodeId(6), NodeId(19), id.node().disk(1).member()]);
                 self.start(new);
             }
             13 => {
@@ -87,7 +87,11 @@ impl Run {
     }
 
     fn token(&mut self, id: NodeId) -> TokenUse {
-        let host = if self.one_in(12) { 100 + self.below(3) as u8 } else { id.node().0 as u8 };
+        let host = if self.one_in(12) {
+            100 + self.below(3) as u8
+        } else {
+            id.node().first_disk().0 as u8
+        };
         let join_by = self.one_in(4).then_some(Timestamp(self.now.0 / 100_000 * 100_000 + 100_000));
         TokenUse { join_by, host: Some(host.into()), host_key: Some(HostKeyId([host; 16])) }
     }

@@ -234,7 +234,7 @@ impl Run {
             16 => Administration::PkiStep((self.pick(["new-ca", "drop-old-ca"]).into(), name)),
             17 => Administration::OpenIncident(match view.is_storage(node) {
                 _ if self.one_in(3) => Stolen::Backup("vault".into()),
-                true => Stolen::StorageNode(node.node()),
+                true => Stolen::StorageNode(node.node().first_disk()),
                 false => Stolen::KeyNode(node),
             }),
             _ => {

@@ -51,7 +51,7 @@ impl BadLinks {
     pub fn lateness(&self, message: &Message) -> Duration {
         let &Message { from, to, is_reply, bytes, .. } = message;
         let (caller, callee) = if is_reply { (to, from) } else { (from, to) };
-        let (caller, callee) = (caller.node(), callee.node());
+        let (caller, callee) = (caller.node().first_disk(), callee.node().first_disk());
         let calls = caller == self.node && self.peers.contains(&callee);
         let is_called = callee == self.node && self.peers.contains(&caller);
         let is_lost = match self.defect {
@@ -99,7 +99,7 @@ impl Defect {
     /// Lasts until it is dropped, also through the node's restarts.
     pub async fn afflict(self, cluster: Arc<Cluster>, node: Arc<Node>) -> Infallible {
         cluster.trace.note("defect", (self, node.id));
-        let whole = node.id.node();
+        let whole = node.id.node().first_disk();
         let links = BadLinks { defect: self, node: whole, peers: self.peers(&cluster, whole) };
         cluster.moments.bad_links.lock().push(links.clone());
         let _mends = Affliction(cluster.clone(), node.clone(), links);

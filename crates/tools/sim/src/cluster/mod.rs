@@ -102,16 +102,16 @@ pub struct Cluster {
 fn founder(id: NodeId) -> Founder {
     let kind = if id.0 < FIRST_STORAGE_NODE { NodeKind::KeyVoter } else { NodeKind::Storage };
     let node = format!("n{}", id.node());
-    let name = if id.is_further_disk() { disk_name(&node, id.disk()) } else { node.clone() };
+    let name = if id.is_further_disk() { disk_name(&node, id.disk().number) } else { node.clone() };
     Founder { id, kind, address: format!("{node}:1"), zone: node, name }
 }
 
 fn zone_of(id: NodeId, zones: Option<u32>) -> String {
-    zones.map_or_else(|| founder(id).zone, |zones| format!("z{}", id.node().0 % zones))
+    zones.map_or_else(|| founder(id).zone, |zones| format!("z{}", id.node().first_disk().0 % zones))
 }
 
 fn disks_of(node: u32, count: u8) -> impl Iterator<Item = NodeId> {
-    (0..count).map(move |disk| NodeId(node).with_disk(disk))
+    (0..count).map(move |disk| NodeId(node).node().disk(disk).member())
 }
 
 impl Cluster {
@@ -177,7 +177,7 @@ impl Cluster {
     }
 
     fn add(self: &Arc<Self>, id: NodeId) {
-        let first = id.is_further_disk().then(|| self.node(id.node()));
+        let first = id.is_further_disk().then(|| self.node(id.node().first_disk()));
         let node = Node::new(id, self.disks, first.as_deref());
         self.nodes.lock().insert(id, node.clone());
         node.start(self);

@@ -48,7 +48,8 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
     let none_limps = || cluster.control.view().conditions.values().all(|it| it.limp.is_none());
     assert!(until(limit, none_limps).await, "P6: a sound node keeps its mark for limping");
     let (defect, disk, other) = (Defect::random(), any_node(cluster, 0.2), any_node(cluster, 0.0));
-    let limping = if defect.is_of_one_disk() { disk } else { cluster.node(disk.id.node()) };
+    let limping =
+        if defect.is_of_one_disk() { disk } else { cluster.node(disk.id.node().first_disk()) };
     let dead = Some(other).filter(|other| other.id != limping.id && rand::random());
     let mut victims = Vec::from_iter(dead.iter().chain([&limping]).cloned());
     victims.retain(|node| !node.is_key_node());
@@ -69,8 +70,8 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
             }
             let stays = (is_member || sent_away.contains(&node.id))
                 && view.condition(node.id).limp.is_none_or(|limp| !limp.is_sickness);
-            let is_victim =
-                node.id.node() == limping.id || victims.iter().any(|victim| victim.id == node.id);
+            let is_victim = node.id.node().first_disk() == limping.id
+                || victims.iter().any(|victim| victim.id == node.id);
             assert!(stays || is_victim, "P6: the sound node {} is given up", node.id);
         }
         view.tenants[&tenant].job.is_none()

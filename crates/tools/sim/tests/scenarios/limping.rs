@@ -164,7 +164,10 @@ fn a_job_ends_beside_a_dead_disk_and_a_node_of_several_that_half_works() {
                 scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
             }
             let nodes = scene.cluster.gateways();
-            scene.cluster.node(nodes[0].id.with_disk(1)).crash(&scene.cluster, Crash::Kill);
+            scene
+                .cluster
+                .node(nodes[0].id.node().disk(1).member())
+                .crash(&scene.cluster, Crash::Kill);
             let _affliction = afflict(&scene, &nodes[3], *defect);
             scene.reprotect().await;
             let has_ended = until(LONG * 5, || scene.is_destroyed()).await;

@@ -45,7 +45,7 @@ pub fn judge(
         let is_shed = places > 0 && lost[&id] >= usual + bar_for(&id, PERCENT_OVER_USUAL);
         places = places.saturating_sub(usize::from(is_shed || is_marked(&id)));
         let finding = Finding { symptom: Symptom::LateAnswers, blame: Blame::None, is_dire: false };
-        for disk in view.disks_beside(id) {
+        for disk in view.disks_of(id.node()) {
             if findings.get(&disk).is_some_and(|it| it.is_dire) {
                 continue;
             }

@@ -138,7 +138,7 @@ pub fn silences(reports: &Reports, counts: impl Fn(NodeId) -> bool) -> Silences 
     for (id, report) in reports {
         let silent = report.silent.iter().filter(|other| counts(**other));
         for other in silent.filter(|other| other.is_apart_from(&[*id])) {
-            silences.entry(id.whole_node()).or_default().insert(other.whole_node());
+            silences.entry(id.node()).or_default().insert(other.node());
         }
     }
     silences
@@ -172,7 +172,7 @@ fn add_further_disks(
     let nodes = by_node(syncs.keys().copied());
     for id in nodes.values().flat_map(|disks| &disks[1..]) {
         let of_node =
-            findings.get(&nodes[&id.whole_node()][0]).filter(|it| it.symptom != Symptom::SlowDisk);
+            findings.get(&nodes[&id.node()][0]).filter(|it| it.symptom != Symptom::SlowDisk);
         let own = slow.get(id).filter(|_| suspects <= all.div_ceil(NODES_PER_SUSPECT));
         let own = own.map(|is_grave| Finding {
             symptom: Symptom::SlowDisk,
@@ -222,9 +222,9 @@ fn findings_among(
     excuse_common_causes(view, alike, &mut findings);
     // A node with a slow disk still answers pings, so that explains no silence.
     let explained = findings.iter().filter(|(_, it)| it.symptom != Symptom::SlowDisk);
-    let explained = explained.map(|(id, _)| id.whole_node()).collect();
+    let explained = explained.map(|(id, _)| id.node()).collect();
     let ends = ends_of_broken_links(silences, &explained, most);
-    let cut_off = alike.keys().copied().filter(|id| ends.contains(&id.whole_node())).collect();
+    let cut_off = alike.keys().copied().filter(|id| ends.contains(&id.node())).collect();
     let stalling = often_stalled(view, agreed(alike, testimony, |it| it.long_stalls.into()));
     for (mut nodes, symptom) in [(cut_off, Symptom::BrokenLinks), (stalling, Symptom::LateAnswers)]
     {

@@ -79,13 +79,13 @@ impl Reporter {
 
     /// Whether another disk of its node runs.
     pub(in crate::report) fn is_down_alone(&self, disk: NodeId) -> bool {
-        self.state.view.disks_beside(disk).any(|other| other != disk && !self.seems_down(other))
+        self.state.view.disks_of(disk.node()).any(|other| other != disk && !self.seems_down(other))
     }
 
     /// So a dead node is named once, and one order covers all its disks.
     pub(in crate::report) fn name_of_what_is_down(&self, disk: NodeId) -> &str {
         let view = &self.state.view;
-        let is_one_of_many = view.disks_beside(disk).count() > 1 && !self.is_down_alone(disk);
+        let is_one_of_many = view.disks_of(disk.node()).count() > 1 && !self.is_down_alone(disk);
         if is_one_of_many { view.nodes[&disk].node_name() } else { self.name(disk) }
     }
 

@@ -50,7 +50,8 @@ impl Evidence {
         let mut by_node = BTreeMap::new();
         for (disk, DiskReport { incarnation, time, totals }) in by_disk {
             let empty = DiskReport { incarnation, time, totals: SweepTotals::default() };
-            let ((_, sum), count) = by_node.entry(disk.with_disk(0)).or_insert(((disk, empty), 0));
+            let ((_, sum), count) =
+                by_node.entry(disk.node().first_disk()).or_insert(((disk, empty), 0));
             sum.time = sum.time.max(time);
             sum.totals.bytes += totals.bytes;
             sum.totals.copies += totals.copies;

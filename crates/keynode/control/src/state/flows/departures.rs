@@ -200,7 +200,7 @@ impl State {
             let name = if disks.len() > 1 { first.node_name() } else { &first.name }.to_owned();
             self.audit(&order.actor, "drain-refused", About::Cluster, name);
             return Err(ControlError::Blocked(Vec::new()));
-        } else if addressee.disk() != EVERY_DISK {
+        } else if addressee.disk().number != EVERY_DISK {
             return self.change_member(order, addressee, change);
         }
         let before = self.clone();
@@ -208,9 +208,10 @@ impl State {
         // It may be down only because it gets no sealing key once it is erased. From format 6 it
         // rejoins only as it starts, so it need not have left with its node.
         let is_shut_out = |id: NodeId| {
+            let first = id.node().first_disk();
             view.condition(id).has_erased_all
-                && (view.is_evicted(id.node())
-                    || view.condition(id.node()).barred
+                && (view.is_evicted(first)
+                    || view.condition(first).barred
                     || view.format >= FormatVersion::V6)
         };
         // A disk that has failed or was taken out keeps its own fate.

@@ -30,7 +30,7 @@ impl State {
             _ if self.view.nodes[&id].node_name() != name => invalid(
                 "name the whole node; to record one stolen disk, use `keyfall certificate disk-stolen`",
             ),
-            (StolenKind::StorageNode, true) => Ok(Stolen::StorageNode(id.with_disk(0))),
+            (StolenKind::StorageNode, true) => Ok(Stolen::StorageNode(id.node().first_disk())),
             (StolenKind::KeyNode, false) => Ok(Stolen::KeyNode(id)),
             (_, true) => invalid(format!("{name} is a storage node; give --storage-node")),
             (_, false) => invalid(format!("{name} is a key node; give --key-node")),

@@ -192,7 +192,7 @@ impl State {
                 self.members.check_host(
                     &self.view,
                     &self.clock,
-                    id.node(),
+                    id.node().first_disk(),
                     request.token,
                     may_have_moved,
                 )?;

@@ -4,7 +4,7 @@ use keyfall_proto::control::ControlResult;
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::quoted;
 use keyfall_proto::view::{ClusterView, MOST_DISKS, Membership, Node, NodeKind, disk_name};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::{FormatVersion, NodeId, WholeNode};
 
 use super::Members;
 use crate::state::context::Context;
@@ -34,16 +34,17 @@ impl Members {
         } else if view.format < FormatVersion::V5 {
             return invalid("further disks need every node on this release; upgrade the rest");
         }
-        let Some(node) = view.nodes.get(&id.node()) else {
+        let (disk, first) = (id.disk(), id.node().first_disk());
+        let Some(node) = view.nodes.get(&first) else {
             return invalid("this disk can join once disk 0 of its node has");
         };
         let is_its_disk = (node.kind, request.kind) == (NodeKind::Storage, NodeKind::Storage)
-            && id.disk() < MOST_DISKS
-            && request.name == disk_name(node.node_name(), id.disk());
+            && disk.number < MOST_DISKS
+            && request.name == disk_name(node.node_name(), disk.number);
         if !is_its_disk {
             let name = node.node_name();
             return invalid(format!("this certificate belongs to {name:?}; check the config"));
-        } else if self.records[&id.node()].stays_out && !self.records.contains_key(&id) {
+        } else if self.records[&first].stays_out && !self.records.contains_key(&id) {
             let name = quoted(&node.name);
             return invalid(format!(
                 "{name} was drained or evicted, so its node gets no new disk; see `keyfall node resume {name}`"
@@ -56,11 +57,11 @@ impl Members {
     pub(super) fn name_first_disk(
         &mut self,
         view: &mut ClusterView,
-        beside: NodeId,
+        node: WholeNode,
         last_serial: u64,
     ) {
-        let first = beside.node();
-        if view.disks_beside(first).count() > 1 && view.nodes.contains_key(&first) {
+        let first = node.first_disk();
+        if view.disks_of(node).count() > 1 && view.nodes.contains_key(&first) {
             let name = disk_name(view.nodes[&first].node_name(), 0);
             view.nodes[&first].name = name;
             self.records[&first].renamed_after.get_or_insert(last_serial);
@@ -78,7 +79,7 @@ impl Members {
 /// A node's disks are in one place, even those that are down.
 pub(super) fn take_disks_along(view: &mut ClusterView, id: NodeId) {
     let Node { address, zone, .. } = view.nodes[&id].clone();
-    for disk in Vec::from_iter(view.disks_beside(id)) {
+    for disk in Vec::from_iter(view.disks_of(id.node())) {
         let known = &view.nodes[&disk];
         if (&known.address, &known.zone) != (&address, &zone) {
             let known = &mut view.nodes[&disk];

@@ -194,7 +194,7 @@ impl Members {
         let is_noted = view.format >= FormatVersion::V6 && view.revision > Revision(0);
         let added_at = if is_noted { view.next_revision() } else { Revision(0) };
         self.records.insert(id, NodeRecord { added_at, ..NodeRecord::default() });
-        self.name_first_disk(view, id, last_serial);
+        self.name_first_disk(view, id.node(), last_serial);
     }
 
     /// For tests that need a state from before a node was added.

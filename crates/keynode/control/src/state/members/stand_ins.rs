@@ -93,7 +93,7 @@ impl Members {
     ) -> bool {
         let since = self.records[&id].former_disks.stand_in_since;
         since.is_some_and(|since| clock.uptime() < since + EARLIER_DISK_AWAITED)
-            && (view.disks_beside(id).count() > 1 || placement.directory().ranges_on(id) == 0)
+            && (view.disks_of(id.node()).count() > 1 || placement.directory().ranges_on(id) == 0)
     }
 
     /// An operator's order, which takes a bare mount point for the node's disk. Otherwise it counts

@@ -22,7 +22,7 @@ async fn three_nodes_of_three_disks() -> Scene {
 fn a_dead_disk_blocks_the_proof_until_it_is_evicted_and_the_rest_of_its_node_stays() {
     simulate(async {
         let scene = three_nodes_of_three_disks().await;
-        let dead = scene.cluster.node(NodeId(12).with_disk(1));
+        let dead = scene.cluster.node(NodeId(12).node().disk(1).member());
         dead.crash(&scene.cluster, Crash::PowerLoss);
         scene.reprotect().await;
         sleep(LONG).await;
@@ -43,7 +43,8 @@ fn a_disk_that_is_emptied_rolled_back_or_full_in_mid_job_keeps_no_revoked_copy()
     simulate(async {
         for fault in ["emptied", "rolled back", "full"] {
             let scene = three_nodes_of_three_disks().await;
-            let [victim, slow] = [1, 2].map(|it| scene.cluster.node(NodeId(12).with_disk(it)));
+            let [victim, slow] =
+                [1, 2].map(|it| scene.cluster.node(NodeId(12).node().disk(it).member()));
             let old = victim.drive.lock().image();
             *slow.stalled_until.lock() = Instant::now() + LONG / 5;
             if fault == "full" {
@@ -69,7 +70,7 @@ fn a_disk_that_is_emptied_rolled_back_or_full_in_mid_job_keeps_no_revoked_copy()
 fn two_disks_of_a_node_do_not_start_in_each_others_places() {
     simulate(async {
         let scene = three_nodes_of_three_disks().await;
-        let disks = [1, 2].map(|it| scene.cluster.node(NodeId(12).with_disk(it)));
+        let disks = [1, 2].map(|it| scene.cluster.node(NodeId(12).node().disk(it).member()));
         for (disk, other) in disks.iter().zip(disks.iter().rev()) {
             disk.crash(&scene.cluster, Crash::Kill);
             *disk.wrong_drive.lock() = Some(other.drive.lock().image());
@@ -87,7 +88,7 @@ fn two_disks_of_a_node_do_not_start_in_each_others_places() {
 fn no_disk_needs_another_for_its_lease_or_its_view() {
     simulate(async {
         let scene = three_nodes_of_three_disks().await;
-        let disks = [0, 1, 2].map(|it| scene.cluster.node(NodeId(12).with_disk(it)));
+        let disks = [0, 1, 2].map(|it| scene.cluster.node(NodeId(12).node().disk(it).member()));
         for awake in &disks {
             let others = || disks.iter().filter(|disk| disk.id != awake.id);
             others().for_each(|disk| disk.freeze(State::Frozen));
