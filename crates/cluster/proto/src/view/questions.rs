@@ -41,7 +41,7 @@ impl ClusterView {
         Ok(meant)
     }
 
-    /// A key voter that is abandoned, and has yet to be evicted.
+    /// The key voters that are abandoned, and have yet to be evicted.
     pub fn abandoned_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.key_voters().filter(|id| self.is_abandoned(*id))
     }
@@ -167,7 +167,7 @@ impl ClusterView {
         self.storage_members().filter(|(_, node)| node.membership == Membership::Member)
     }
 
-    /// With 2% added, for clocks that run at different rates.
+    /// The lease with 2% added, for clocks that run at different rates.
     pub fn longest_lease(&self) -> Duration {
         self.settings.lease * 51 / 50
     }

@@ -14,7 +14,7 @@ use super::context::Context;
 use super::stored::Stored;
 use super::{CLUSTER_ACTOR, Keys, incidents, invalid};
 
-/// A voter records the steps of its backup under this and its name.
+/// A voter records the steps of its own backup under this prefix and its name.
 pub const KEEPER_ACTOR: &str = "key:";
 const MAX_BACKUPS: usize = 1000;
 const MAX_PLACE_BYTES: usize = 1024;
@@ -38,19 +38,20 @@ impl Backups {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupRecord {
     finished_at: Option<Timestamp>,
-    /// Of the state that the last finished run copied.
+    /// The revision of the state that the last finished run copied.
     revision: Revision,
     /// A run has begun and not finished, so the backup may hold any key.
     is_open: bool,
-    /// The latest destruction of a key that it may hold.
+    /// The revision of the latest destruction of a key that the backup may hold.
     destruction: Revision,
-    /// The voter that its place names keeps it current, and is not failing at that.
+    /// The voter that the place names keeps this backup current, and is not failing at that.
     #[serde(default, with = "keyfall_types::since_v6")]
     is_kept: bool,
-    /// That voter tries to, whether or not it fails.
+    /// That voter tries to keep it current, whether or not it succeeds.
     #[serde(default, with = "keyfall_types::since_v7")]
     has_keeper: bool,
-    /// As `revision`, for the last run that lacked lost keys. Such a run must not pass for whole.
+    /// The revision that the last run copied which lacked lost keys. It is apart from `revision`,
+    /// since such a run must not pass for whole.
     #[serde(default, with = "keyfall_types::since_v7")]
     without_lost_keys: Revision,
 }
@@ -85,7 +86,7 @@ impl Backups {
         self.by_place.iter().map(info).collect()
     }
 
-    /// That of the state which the last finished run at `place` copied.
+    /// The revision of the state that the last finished run at `place` copied.
     pub fn backup_revision(&self, place: &str) -> Option<Revision> {
         self.by_place.get(place).filter(|it| it.finished_at.is_some()).map(|it| it.revision)
     }
@@ -95,7 +96,8 @@ impl Backups {
         self.newest_backup() < keys.newest_key_revision()
     }
 
-    /// For a state that is to be restored: any backup may have gained keys since.
+    /// Marks every backup as unfinished, in a state that is to be restored. Any of them may have
+    /// gained keys since.
     pub fn reopen_backups(&mut self) {
         for place in self.by_place.keys().cloned().collect::<Vec<_>>() {
             self.by_place[&place].is_open = true;
@@ -121,8 +123,8 @@ impl Backups {
         self.publish_backup_places(view);
     }
 
-    /// Who is to bring a new key into a backup. Nobody is while the voters that keep one all fail at
-    /// that. A voter that takes no calls is sick, and never hears of the key.
+    /// Who is to bring a new key into a backup. `None` while every voter that keeps a backup fails
+    /// at it, is down, or is sick and so never hears of the key.
     pub fn backup_maker(&self, view: &ClusterView) -> Option<BackupMaker> {
         let keeper = |place: &str| {
             let (name, _) = place.split_once(':')?;
@@ -138,7 +140,8 @@ impl Backups {
         (is_by_hand && view.format >= FormatVersion::V7).then_some(BackupMaker::Operator)
     }
 
-    /// No job waits for a backup that fails, or whose voter is down or sick.
+    /// Lets each job go on whose key a backup has now. It also does so if the backup fails, or its
+    /// voter is down or sick.
     pub(super) fn end_waits_for_backup(&mut self, cx: &mut Context, keys: &Keys) {
         let saved = self.by_place.values().map(|it| it.revision.max(it.without_lost_keys)).max();
         let (saved, has_maker) = (saved.unwrap_or_default(), self.backup_maker(cx.view).is_some());
@@ -152,7 +155,8 @@ impl Backups {
         }
     }
 
-    /// How a run that has copied this state ends. Before format 7, one that lacks a key never does.
+    /// The step that ends a run which has copied this view. `None` if the run lacks a key and the
+    /// format is below 7, where such a run cannot end.
     pub fn end_of_backup(
         &self,
         view: &ClusterView,
@@ -169,7 +173,8 @@ impl Backups {
         }
     }
 
-    /// As the format rises to 7. A keeper that is failing shows itself as it next begins a run.
+    /// Fills in `has_keeper` as the format rises to 7. A voter that is failing is marked when it
+    /// next begins a run.
     pub(super) fn note_keepers_of_backups(&mut self) {
         for place in self.by_place.keys().cloned().collect::<Vec<_>>() {
             let record = &mut self.by_place[&place];
@@ -228,7 +233,8 @@ impl Backups {
         Ok(())
     }
 
-    /// Keys are being destroyed, of which the oldest was `made` then. Returns the backups with any.
+    /// Marks the backups that may hold keys which are being destroyed, and returns their places.
+    /// `made` is the revision of the oldest of those keys.
     pub(super) fn note_destruction_in_backups(
         &mut self,
         view: &ClusterView,
@@ -282,7 +288,8 @@ impl Backups {
         }
         self.end_waits_for_backup(cx, keys);
         self.publish_backup_places(cx.view);
-        // Certificates name this backup as holding their keys, and only this entry says that it ended.
+        // Certificates name this backup as holding their keys. Only this entry of the audit says
+        // that it has dropped them.
         if (held_destroyed_keys, self.holds_destroyed_keys(&place)) == (Some(true), Some(false))
             && cx.view.format >= FormatVersion::V5
         {

@@ -16,7 +16,7 @@ use keyfall_types::{FormatVersion, Timestamp};
 
 use super::stored::Stored;
 
-/// The lag is noted again once it is wrong by more than this.
+/// The leader logs the lag again once it has changed by more than this.
 pub(super) const LAG_PRECISION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -67,7 +67,8 @@ fn lead_of_rules(view: &ClusterView) -> Duration {
 }
 
 impl Clock {
-    /// The lead to note, if any. `wall_clocks` has the reading of each storage node that is up, in order.
+    /// How far the least time is ahead of the wall clocks, if the leader should log that.
+    /// `wall_clocks` has the reading of each storage node that is up, sorted.
     pub fn new_clock_lead(
         &self,
         view: &ClusterView,
@@ -76,9 +77,10 @@ impl Clock {
         view.clocks.new_lead(self.comparable_least_time(view)?, wall_clocks)
     }
 
-    /// The same for lifecycle rules. Their lead never falls, so no one machine may raise it. Either most
-    /// of all storage nodes must be that far behind, those that are down included, or most of those
-    /// that are up and most of all key voters. `of_voters` has their readings, in order.
+    /// The lead for lifecycle rules, if the leader should log a higher one. It never falls, so no
+    /// one machine may raise it. Either most of all storage nodes must be that far behind, those
+    /// that are down included, or most of those that are up and most of all key voters. `of_voters`
+    /// has the voters' readings, sorted.
     pub fn new_lead_of_rules(
         &self,
         view: &ClusterView,
@@ -97,13 +99,14 @@ impl Clock {
         (new > old + LAG_PRECISION).then_some(new)
     }
 
-    /// The same for the lag.
+    /// How far the least time is behind the storage nodes' median wall clock, if the leader should
+    /// log that.
     pub fn new_clock_lag(&self, view: &ClusterView, wall_clocks: &[Timestamp]) -> Option<Duration> {
         let lag = wall_clocks.get(wall_clocks.len() / 2)?.since(self.comparable_least_time(view)?);
         self.lag.is_none_or(|old| old.abs_diff(lag) > LAG_PRECISION).then_some(lag)
     }
 
-    /// As a gateway judges it whose wall clock shows `now`.
+    /// Whether a gateway whose wall clock shows `now` would refuse the key as expired.
     pub fn has_access_key_expired(&self, view: &ClusterView, id: &str, now: Timestamp) -> bool {
         let lead = view.credential_leads.get(&Credential::access_key(id)).copied();
         let least_time = self.least_time(view).unwrap_or_default().minus(lead.unwrap_or_default());
@@ -174,20 +177,23 @@ impl Clock {
         (view.format >= FormatVersion::V4).then(|| self.steady_now().plus(self.known_downtime))
     }
 
-    /// The steady clock itself must not catch up, since periods have been set on it meanwhile. The
-    /// wall clock only keeps a boot clock that runs fast from adding up.
+    /// Notes that `time` has come, and counts the difference as downtime. The steady clock itself
+    /// must not catch up, since periods have been set on it meanwhile. The wall clock caps `time`,
+    /// so that a boot clock that runs fast does not add up.
     pub fn note_least_time(&mut self, time: Timestamp) {
         self.known_downtime = self.known_downtime.max(time.min(self.now).since(self.steady_now()));
     }
 
-    /// No record that is made from now on has an earlier date.
+    /// The gateways' time, if the leader's clock is ahead of that. No record of the access log that
+    /// is made from now on has an earlier date.
     pub(super) fn time_if_leader_is_ahead(&self, view: &ClusterView) -> Option<Timestamp> {
         let time =
             self.gateways_time(view).filter(|time| self.now.since(*time) > TOLERATED_LEAD)?;
         Some(time.minus(LAG_PRECISION))
     }
 
-    /// A leader whose clock is behind must not end a gap early.
+    /// The later of the leader's time and the gateways'. A leader whose clock is behind must not
+    /// end a gap in the access log early.
     pub(super) fn latest_now(&self, view: &ClusterView) -> Timestamp {
         let time = self.gateways_time(view).filter(|time| time.since(self.now) > LAG_PRECISION);
         time.map_or(self.now, |time| time.plus(LAG_PRECISION))
@@ -224,7 +230,8 @@ pub(super) fn note_clock_step(view: &mut ClusterView, step: ClockStep) {
     }
 }
 
-/// The clocks may have been corrected since the backup, and be fast again now.
+/// Takes the lead for lifecycle rules from a later view. Control cannot measure it again, as the
+/// clocks may have been corrected since the backup and be fast again now.
 pub(super) fn take_lead_of_rules(view: &mut ClusterView, later: &ClusterView) {
     if view.format >= FormatVersion::V6 {
         raise_lead_of_rules(view, lead_of_rules(later));

@@ -108,10 +108,11 @@ pub enum Command {
     /// The audit holds this many of all actions so far.
     Recorded(u64),
 
-    /// In place of `Found`.
+    /// Founds control from a backup, in place of `Found`.
     Restore(BackupPiece),
 
-    /// Has the bytes of version 1, as the last such command. Only nodes that know it get to see it.
+    /// This is the last command that is encoded as in format 1. Only nodes that know it get to see
+    /// it.
     RaiseFormat(RaiseFormat),
     #[serde(with = "keyfall_types::only_v2")]
     Administer(Administer),
@@ -147,7 +148,7 @@ pub enum Command {
     /// How far the least time is ahead of the wall clocks.
     #[serde(with = "keyfall_types::only_v6")]
     ClockLead(std::time::Duration),
-    /// How far it is behind them.
+    /// How far the least time is behind the storage nodes' median wall clock.
     #[serde(with = "keyfall_types::only_v6")]
     ClockLag(std::time::Duration),
     #[serde(with = "keyfall_types::only_v6")]
@@ -170,7 +171,7 @@ pub enum Command {
     FinishStep((u64, keyfall_proto::view::TheftStep)),
 }
 
-/// For a shared or a mutable reference alike.
+/// The command's order, through a shared or a mutable reference alike.
 macro_rules! order_of {
     ($command:expr) => {
         match $command {
@@ -196,7 +197,7 @@ impl Command {
         order_of!(self)
     }
 
-    /// Also of an order that comes with its new keys.
+    /// The id of the command's order, also if `WithNewKeys` wraps that.
     pub(crate) fn order_id(&self) -> Option<u64> {
         match self {
             Self::Keys(KeyCommand::WithNewKeys(_, command)) => command.order_id(),
@@ -208,7 +209,7 @@ impl Command {
         order_of!(self)
     }
 
-    /// Those that an operator named, or meant by "all".
+    /// The tenants that an operator named, or meant by "all".
     pub(super) fn tenants(&self) -> Vec<TenantId> {
         match self {
             Self::AddAccessKey { tenant, .. }
@@ -243,7 +244,7 @@ pub struct FreshKey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyOrder {
     Rotate,
-    /// Empty for every version so far.
+    /// Revokes these versions, or with an empty list, every version so far.
     Revoke(Vec<KeyVersion>),
     /// Only release 0.1.0 logs this without `again`, which then joins any earlier job.
     Reprotect {
@@ -274,7 +275,7 @@ pub enum Step {
     SetBehind(std::collections::BTreeSet<NodeId>),
     #[serde(with = "keyfall_types::only_v3")]
     Pair(NextPairing),
-    /// The nodes that would finish them well before the others.
+    /// The nodes that would finish their sweeps well before the others.
     #[serde(with = "keyfall_types::only_v3")]
     SetAhead(std::collections::BTreeSet<NodeId>),
     /// All the nodes that limp.
@@ -288,10 +289,10 @@ pub enum Step {
     /// `AddGroups` for any code, which `first` names. Each list is in the order of the seats.
     #[serde(with = "keyfall_types::only_v7")]
     AddCodedGroups((GroupId, Vec<Vec<NodeId>>)),
-    /// In the place of any deputy that the member has.
+    /// Gives the member a deputy, in the place of any that it has.
     #[serde(with = "keyfall_types::only_v7")]
     AppointDeputy((GroupId, Move)),
-    /// The deputy of this member.
+    /// Releases the deputy of this member.
     #[serde(with = "keyfall_types::only_v7")]
     ReleaseDeputy((GroupId, GroupEpoch, NodeId)),
     /// Begins the job's survey with deputies in place of these disks, which need not have reported.
@@ -335,7 +336,8 @@ pub enum KeyCommand {
     ListVoters(VoterList),
     #[serde(with = "keyfall_types::only_v4")]
     OtherKeysFolder(NodeId),
-    /// Comes before `KnownKeys` if one command cannot hold all, so the node is not yet heard.
+    /// A first part of a report that is too large for one command. The node counts as heard only
+    /// with the `KnownKeys` that follows.
     #[serde(with = "keyfall_types::only_v6")]
     SomeKnownKeys((NodeId, Start, BTreeMap<TenantId, KnownKeys>)),
 }

@@ -12,7 +12,7 @@ use super::audit::About;
 use super::context::Context;
 use super::{access, invalid};
 
-/// Every node stores them with its view.
+/// Incidents are bounded, since every node stores them with its view.
 const MAX_INCIDENTS: usize = 1000;
 
 pub(super) fn theft_mut(view: &mut ClusterView, number: u64) -> &mut Theft {
@@ -30,7 +30,8 @@ fn stolen_tokens<'a>(view: &'a ClusterView, theft: &Theft) -> impl Iterator<Item
         .map(|it| &**it.0)
 }
 
-/// The thief's last token may have gone just now. It could show every secret that was made so far.
+/// Call this after a token is removed. If it was the thief's last, every secret made so far counts
+/// as stolen, since that token could show them.
 pub(super) fn note_token_removal(view: &mut ClusterView) {
     let step = TheftStep::AdminTokens;
     let ending =
@@ -56,7 +57,7 @@ pub(super) fn note_pki_step_in_incidents(view: &mut ClusterView, step: &str) {
     }
 }
 
-/// Closed ones too, since the disk stays with the thief.
+/// The thefts of this disk's node, closed ones too, since the disk stays with the thief.
 pub(super) fn thefts_of_node(
     view: &ClusterView,
     disk: NodeId,
@@ -76,7 +77,8 @@ pub(super) fn is_reported_stolen(view: &ClusterView, disk: NodeId) -> bool {
     thefts_of_node(view, disk).any(|(_, it)| it.is_open())
 }
 
-/// A voter goes on with the key in its config, even if the place is forgotten or the incident closed.
+/// Refuses a backup under a stolen backup key. That lasts after the place is forgotten or the
+/// incident closed, since a voter goes on with the key in its config.
 pub(super) fn refuse_stolen_backup(
     view: &ClusterView,
     place: &str,
@@ -95,7 +97,8 @@ pub(super) fn refuse_stolen_backup(
     }
 }
 
-/// A disk that is heard late may know of a theft whose number has been used again.
+/// Merges a theft that a disk remembers. If control has used its number for another theft, it gets
+/// a new one.
 pub(super) fn recall_theft(view: &mut ClusterView, number: u64, theirs: &Arc<Theft>) {
     for (known, mine) in view.thefts.clone() {
         let mut merged = Theft::clone(&mine);

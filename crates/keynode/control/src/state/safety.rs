@@ -31,7 +31,8 @@ pub enum Without {
     Member(NodeId),
     /// A leaving node's disk, as things are now. Then it is drained, or may be evicted.
     Disk(NodeId),
-    /// Then they may be destroyed (rules 4 and 5).
+    /// The tenant's revoked keys. If all is safe without them, they may be destroyed (rules 4 and
+    /// 5).
     RevokedKeys(TenantId),
 }
 
@@ -109,7 +110,7 @@ impl State {
             Without::Member(id) => match self.view.nodes[&id].kind {
                 NodeKind::Storage => gaps.extend(self.rebuild_gaps(id)),
                 NodeKind::KeyVoter => gaps.extend(self.remaining_voter_gaps(id)),
-                // It is about to erase its keys.
+                // An evicted learner is about to erase its keys, so the voters must have them.
                 NodeKind::KeyLearner if self.view.is_evicted(id) => {
                     gaps.extend(self.remaining_voter_gaps(id));
                 }
@@ -137,7 +138,8 @@ impl State {
                     gaps.insert(Gap::Unverified(survey));
                 }
                 gaps.extend(self.new_key_gaps(tenant));
-                // It may know of a cancellation, or of a node that the certificate must name.
+                // A node that is unheard since a gap in the log may know of a cancellation, or of a
+                // node that the certificate must name.
                 gaps.extend(
                     self.recovery
                         .unheard_since_gap(&self.view, &self.members)
@@ -160,7 +162,7 @@ impl State {
         self.gaps(Without::Member(node))
     }
 
-    /// Before version 2 nodes could not say more, so less is asked of them.
+    /// Whether a node must have sent a standing to count as settled. Nodes of format 1 sent none.
     fn asks_for_standing(&self) -> bool {
         self.format() >= FormatVersion::V2
     }
@@ -260,7 +262,8 @@ impl State {
             })
     }
 
-    /// A key node that has left may have the last file of a key that the voters have lost.
+    /// Whether a key node that has left may erase its keys. Until the voters have them all, it may
+    /// have the last file of one.
     pub fn may_erase_keys(&self, id: NodeId) -> bool {
         let newest_key = self.keys.newest_key_revision();
         let (holding, lacking): (Vec<_>, Vec<_>) =

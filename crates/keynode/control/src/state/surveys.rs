@@ -67,7 +67,8 @@ pub enum SurveyPurpose {
     Count {
         started_at: Timestamp,
     },
-    /// Of the groups whose fill may have left a chunk behind. Their members are not settled meanwhile.
+    /// A survey of the groups whose fill may have left a chunk behind. Their members are not
+    /// settled meanwhile.
     #[serde(with = "keyfall_types::only_v2")]
     Doubt(()),
     /// See [`JobRecord::early_survey`].
@@ -79,7 +80,8 @@ pub enum SurveyPurpose {
 pub struct SurveyRecord {
     pub purpose: SurveyPurpose,
     span: Span,
-    /// By where they start. They overlap only if a range merged and split again during the survey.
+    /// The findings, by where they start. They overlap only if a range merged and split again
+    /// during the survey.
     findings: OrdMap<Position, SurveyFinding>,
     /// When it began or a range last passed, by control's uptime.
     #[serde(default, with = "keyfall_types::since_v2")]
@@ -131,7 +133,7 @@ impl SurveyRecord {
         reached == self.span.end.as_ref()
     }
 
-    /// Then [`Self::counts`] has some rows twice.
+    /// Whether two findings overlap, so that [`Self::counts`] has some rows twice.
     pub fn has_overlap(&self) -> bool {
         let spans = || self.findings.values().map(|finding| &finding.span);
         spans().zip(spans().skip(1)).any(|(left, right)| left.intersect(right).is_some())

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Jobs;
 use super::stored::Stored;
 
-/// An hour, before any are merged.
+/// So many samples cover an hour, before any are merged.
 pub const SAMPLES_PER_JOB: usize = 360;
 /// About 1 MB. Open jobs share so many, and so do those that have ended.
 pub const SAMPLES_SHARED: usize = 100 * SAMPLES_PER_JOB;
@@ -55,7 +55,7 @@ impl Timeline {
         Self { job, samples: Vec::new(), worst_read: None, worst_write: None, over_target_ms: 0 }
     }
 
-    /// Does nothing if that was the last to be added.
+    /// Ignores a sample that ends when the last one did, since that is a repeat.
     pub fn add(&mut self, sample: Sample) {
         if self.samples.last().is_some_and(|last| last.until == sample.until) {
             return;
@@ -110,7 +110,8 @@ impl Timelines {
         self.merge_oldest_timelines(jobs);
     }
 
-    /// Each is left with one sample.
+    /// Merges the oldest ended jobs down to one sample each, while the ended jobs have more than
+    /// their share.
     fn merge_oldest_timelines(&mut self, jobs: &Jobs) {
         let ended = self.by_tenant.iter().filter(|(tenant, _)| !jobs.contains_key(*tenant));
         let mut ended = Vec::from_iter(ended.map(|(id, it)| (it.job, *id, it.samples.len())));

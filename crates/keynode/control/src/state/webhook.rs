@@ -14,7 +14,7 @@ use super::audit::About;
 use super::context::Context;
 use super::{Destroyed, Jobs, Keys, invalid};
 
-/// About 5 MB. Beyond that, the oldest are dropped.
+/// So many events take about 5 MB. Beyond that, the oldest are dropped.
 pub const EVENTS_KEPT: usize = 50_000;
 const EVENTS_PER_CALL: usize = 200;
 
@@ -22,7 +22,7 @@ const EVENTS_PER_CALL: usize = 200;
 pub struct WebhookQueue {
     webhook: Option<Webhook>,
     waiting: Vector<Event>,
-    /// The number of the first that waits.
+    /// The number of the first event that waits.
     first: u64,
     dropped: u64,
     failure: Option<String>,
@@ -68,7 +68,8 @@ impl WebhookQueue {
         !self.waiting.is_empty()
     }
 
-    /// Viewers see this, so it has neither the address nor the cause, which may quote that.
+    /// A warning while deliveries fail. Viewers see it, so it has neither the webhook's address nor
+    /// the error, which may quote the address.
     pub fn failing_webhook(&self) -> Option<Blocker> {
         self.failure.as_ref()?;
         let advice = format!(
@@ -123,7 +124,7 @@ impl WebhookQueue {
                 ("test-webhook", String::new())
             }
         };
-        // The next attempt then comes at once.
+        // With no failure noted, the next delivery is tried at once.
         self.failure = None;
         cx.audit(actor, action, About::Cluster, detail);
         Ok(())

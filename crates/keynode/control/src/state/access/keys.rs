@@ -111,7 +111,8 @@ impl Access {
             return Err(ControlError::NotFound(why));
         }
         cx.audit(&order.actor, "revoke-access-key", About::Tenant(tenant), access_key);
-        // The access log finds the others by how their ids begin.
+        // The access log finds revoked keys by how their ids begin. A tenant that shares its prefix
+        // must keep all their ids instead.
         let keeps_all =
             cx.view.format >= FormatVersion::V6 && own_key_prefix(cx.view, tenant).is_none();
         let record = self.by_tenant.entry(tenant).or_default();

@@ -20,7 +20,7 @@ impl Access {
         Order { suspects_key_node: view.format >= FormatVersion::V7, ..order }
     }
 
-    /// By tenant, without those that have expired.
+    /// The access keys whose secrets a thief can work out, by tenant. Expired ones are left out.
     pub fn access_keys_at_risk(
         &self,
         view: &ClusterView,
@@ -60,7 +60,8 @@ pub(in crate::state) fn leak_credential_key(view: &mut ClusterView) -> KeyVersio
     version
 }
 
-/// A later part or a repeat of the order must not count the replacement as leaked.
+/// Marks the credential key as leaked, if the order suspects a key node. A later part or a repeat
+/// of the order must not count the key's replacement as leaked.
 pub(in crate::state) fn note_credential_leak(
     view: &mut ClusterView,
     order: &Order,

@@ -22,7 +22,8 @@ impl Access {
         let mut valid = later.restoration.lost_access_keys.clone();
         valid.extend(later.access_keys.iter().map(|(id, key)| (id.clone(), key.tenant)));
         for (id, key) in cx.view.access_keys.clone() {
-            // One whose rights have changed is withdrawn too. Disks store no salts.
+            // An access key whose rights have changed is withdrawn too. Disks store no salts, so
+            // those are not compared.
             let is_changed = later.access_keys.get(&id).is_some_and(|theirs| {
                 cx.view.format >= FormatVersion::V5
                     && key != AccessKey { salt: key.salt, ..theirs.clone() }
@@ -34,7 +35,8 @@ impl Access {
             }
         }
         let lost = &mut cx.view.restoration.lost_access_keys;
-        // One that is missing here after the wait has been revoked since.
+        // After the wait, a lost access key that control's own list lacks has been revoked since,
+        // and must not come back.
         *lost = if waits { valid } else { lost.clone().intersection(valid) };
         let unused =
             later.restoration.later_admins.iter().map(|(name, it)| (name, Some(it.clone())));

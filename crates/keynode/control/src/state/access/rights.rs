@@ -13,7 +13,7 @@ use crate::state::{Command, KeyOrder};
 
 fn least_role(command: &Command) -> Role {
     match command {
-        // An export of evidence leaves one.
+        // A viewer's export of evidence leaves a note.
         Command::Administer(Administer { change: Administration::Note { .. }, .. }) => Role::Viewer,
         Command::ChangeKeys {
             change: KeyOrder::Revoke(_) | KeyOrder::Reprotect { .. }, ..

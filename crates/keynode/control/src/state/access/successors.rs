@@ -16,7 +16,8 @@ use crate::state::context::Context;
 use crate::state::{Clock, by_cluster, invalid, keys};
 
 const LONGEST_OVERLAP: Duration = Duration::from_hours(366 * 24);
-/// A tenant that has all the keys that it may must still be able to replace them.
+/// The limit is doubled during an overlap, so that a tenant at its limit can still replace its
+/// keys.
 const MAX_KEYS_IN_OVERLAP: usize = MAX_ACCESS_KEYS * 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +37,8 @@ pub struct NewSuccessor {
 }
 
 impl Access {
-    /// Those that work and have no successor. One may have been revoked, or lost in a restore.
+    /// The tenant's access keys that work and have no live successor. A successor may have been
+    /// revoked, or lost in a restore.
     pub fn access_keys_to_replace(
         &self,
         view: &ClusterView,

@@ -19,7 +19,8 @@ pub(super) fn set_admin(view: &mut ClusterView, name: &str, token_hash: Option<S
     view.admins.insert(name.into(), token_hash);
 }
 
-/// An order may wait for minutes after the key node that took it has checked its token.
+/// Refuses an order whose token has been removed. An order may wait for minutes after a key node
+/// has checked its token.
 pub(in crate::state) fn check_token(
     view: &ClusterView,
     Order { actor, token_hash, .. }: &Order,

@@ -12,17 +12,17 @@ use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{CLUSTER_ACTOR, Keys, Members, incidents, invalid};
 
-/// Each of thousands of certificates may get a copy.
+/// A statement must be short, since each of thousands of certificates may get a copy.
 const MAX_STATEMENT_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WhyOutstanding {
     Evicted,
-    /// A key node that was still a member.
+    /// A key node that was still a member, and had not confirmed its erasure.
     Unconfirmed,
-    /// It stands for all that the node ran on earlier.
+    /// Any disk that the node ran on earlier. One entry stands for them all.
     FormerDisk,
-    /// A key node's volume on which nothing can be overwritten. It may be a former one by now.
+    /// A key node's volume that cannot overwrite a file in place. The node may have left it since.
     CopyOnWrite,
     /// A storage node that was down and leaving, but still a member.
     Excused(Excuse),
@@ -40,9 +40,11 @@ pub struct AddendumFacts {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::state) struct Addenda {
     by_serial: OrdMap<u64, Vec<AddendumFacts>>,
-    /// The certificates that lack a key node's word, so that its reports need no walk over all.
+    /// Each key node with the certificates whose erasure it has not confirmed, so that its reports
+    /// need no walk over all certificates.
     unconfirmed: OrdSet<(NodeId, u64)>,
-    /// The key nodes that have had a copy-on-write volume. `None` while they do, and then when they left it.
+    /// The key nodes that have had a copy-on-write volume, each with the revision at which it left
+    /// that volume. `None` means that it still has it.
     #[serde(default, with = "keyfall_types::since_v6")]
     copy_on_write: OrdMap<NodeId, Option<Revision>>,
 }
@@ -61,7 +63,8 @@ impl Addenda {
 }
 
 impl Destroyed {
-    /// In the certificate's order.
+    /// The disks that may still have the keys or copies under them, in the order in which the
+    /// certificate lists them.
     pub fn outstanding(&self) -> impl Iterator<Item = Outstanding> {
         let evicted = self.evicted.iter().map(|id| (*id, WhyOutstanding::Evicted));
         let silent = self.issued.iter().flat_map(|issued| &issued.unconfirmed);
@@ -80,7 +83,9 @@ impl Evidence {
         self.addenda.by_serial.get(&serial).map_or(&[], Vec::as_slice)
     }
 
-    /// As certificates are issued, and for the earlier ones as the format rises to 5.
+    /// Notes which key nodes these certificates still wait for, and which of their disks are
+    /// stolen. Control calls this as it issues them, and for all earlier ones as the format rises
+    /// to 5.
     pub(in crate::state) fn await_key_nodes(
         &mut self,
         cx: &mut Context,
@@ -94,7 +99,8 @@ impl Evidence {
         }
     }
 
-    /// After each of a key node's reports.
+    /// Gives an addendum to each certificate whose keys the node has now erased. Call this after
+    /// each of its reports.
     pub(in crate::state) fn note_erased_keys(
         &mut self,
         cx: &mut Context,
@@ -128,7 +134,8 @@ impl Evidence {
         }
     }
 
-    /// An evicted node has erased all that its present disk had.
+    /// An evicted node has erased its present disk, so the certificates that list that disk get an
+    /// addendum.
     pub(in crate::state) fn note_erased_disk(
         &mut self,
         cx: &mut Context,
@@ -253,7 +260,8 @@ impl Evidence {
         Ok(())
     }
 
-    /// A stolen disk may turn up and be destroyed, and one that passed for destroyed may have been stolen.
+    /// Adds at most one addendum of theft and one of any other kind for each disk. A stolen disk
+    /// may turn up and be destroyed, and one that passed for destroyed may have been stolen.
     fn add_word_once(
         &mut self,
         cx: &mut Context,

@@ -15,7 +15,8 @@ use crate::state::{CLUSTER_ACTOR, DiskReport, JobRecord, Keys};
 const CERTIFICATES_KEPT_PER_TENANT: usize = 100;
 /// With more reports than this in all, a tenant's new certificate displaces its oldest.
 const MAX_REPORTS_KEPT: usize = 2_000_000;
-/// Certificates name single disks only while their reports take no more than this.
+/// Certificates list single disks only while all their reports together stay below this. After that
+/// they list each node's sum.
 const MAX_DISK_REPORTS_KEPT: usize = MAX_REPORTS_KEPT / 4;
 
 /// What the sums of each node's disks do not show.
@@ -28,13 +29,15 @@ pub struct SummedDisks {
 }
 
 impl Evidence {
-    /// It counts every tenant, so that a job for all of them gives certificates of one form.
+    /// Whether a new certificate sums each node's disks. This counts one certificate for each
+    /// tenant, so that a job for all tenants gives certificates of one form.
     fn sums_disks(&self, view: &ClusterView, tenants: usize, disks: usize) -> bool {
         let certificates = self.destructions.len().max(tenants);
         view.format >= FormatVersion::V7 && certificates * disks > MAX_DISK_REPORTS_KEPT
     }
 
-    /// A sum has the id and the incarnation of the node's lowest disk, and the time of its last.
+    /// The job's reports, by disk or summed by node. A sum has the id and the incarnation of the
+    /// node's lowest disk, and the time of its latest report.
     pub(in crate::state) fn reports_to_keep(
         &self,
         view: &ClusterView,

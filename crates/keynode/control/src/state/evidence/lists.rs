@@ -33,7 +33,8 @@ impl Evidence {
         (!view.tenants[&id].is_emptied()).then_some(EarlierLists { oldest, through })
     }
 
-    /// As the format rises to 6. Every certificate that counted the tenant's newest list gets it.
+    /// Gives the tenant's newest list to every certificate that counted it, as the format rises to
+    /// 6.
     pub(in crate::state) fn share_newest_list(
         &mut self,
         view: &ClusterView,
@@ -56,7 +57,7 @@ impl Evidence {
         }
     }
 
-    /// That of a certificate, or else the newest job's.
+    /// The list of certificate `serial`, or with no serial, that of the tenant's newest job.
     pub fn exposure_list(
         &self,
         view: &ClusterView,

@@ -101,18 +101,21 @@ pub struct Destroyed {
     pub destroyed_at: Timestamp,
     pub revision: Revision,
     pub reports: Vec<(NodeId, DiskReport)>,
-    /// Evicted since the oldest of the versions was made, and not known to be clean.
+    /// The nodes that were evicted since the oldest of the versions was made, and are not known to
+    /// be clean.
     pub evicted: Vec<NodeId>,
-    /// Came back with an empty disk in that time, as version 1 or a restore noted it.
+    /// The nodes that came back with an empty disk in that time, where format 1 or a restore noted
+    /// it.
     pub disks_replaced: Vec<NodeId>,
     pub issued: Option<Issued>,
     /// The places of the backups that held one of the versions.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub backups: Vec<String>,
-    /// Had another disk in that time, which has not come back to be cleaned.
+    /// The nodes that had another disk in that time, which has not come back to be cleaned.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub former_disks: Vec<NodeId>,
-    /// As in the job, or a node was interrupted.
+    /// The job was steered, shared the nodes, or had a node interrupted. Its time then says nothing
+    /// of their speed.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub held_back: bool,
     #[serde(default, with = "keyfall_types::since_v5")]
@@ -134,16 +137,16 @@ pub struct Issued {
     pub time: Timestamp,
     pub erased_on: Vec<NodeId>,
     pub unconfirmed: Vec<NodeId>,
-    /// Version 1 stores them once for each certificate.
+    /// The heads of the audit's chains, which format 1 stores with each certificate.
     heads: Arc<Vec<ChainHead>>,
-    /// Where they are in `issued_heads` instead.
+    /// From format 2, the key under which `issued_heads` has the heads.
     #[serde(default, with = "keyfall_types::since_v2")]
     shared_heads: Option<u64>,
     /// Whether storage nodes had begun to seal names, which changes what the certificate says of them.
     #[serde(default, with = "keyfall_types::since_v3")]
     pub with_sealing: bool,
-    /// Whether it also says that older files show names, and what its counts leave out.
-    /// What is issued is never worded anew.
+    /// Whether the certificate also says that older files show names, and what its counts leave
+    /// out. Flags like this keep an issued certificate's words the same.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub excepts_older_files: bool,
     /// Whether it says that a key node's folder may have been swapped before anything showed that.
@@ -192,7 +195,8 @@ impl Evidence {
         issued.shared_heads.map_or(&issued.heads, |key| &self.issued_heads[&key])
     }
 
-    /// A key node erases only after the destruction, and may be evicted or lose its disk first.
+    /// Notes which key nodes have erased the keys. One may have been evicted or have lost its disk
+    /// since the destruction, before it could erase them.
     fn issue(
         &mut self,
         view: &ClusterView,

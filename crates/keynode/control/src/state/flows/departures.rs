@@ -205,8 +205,8 @@ impl State {
         }
         let before = self.clone();
         let (view, runs) = (&before.view, disks.iter().any(|id| self.view.is_up(*id)));
-        // It may be down only because it gets no sealing key once it is erased. From format 6 it
-        // rejoins only as it starts, so it need not have left with its node.
+        // An erased disk may be down only because it gets no sealing key, so the order resumes it
+        // too. Before format 6 that holds only if it left with its node.
         let is_shut_out = |id: NodeId| {
             let first = id.node().first_disk();
             view.condition(id).has_erased_all

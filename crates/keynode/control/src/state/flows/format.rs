@@ -13,7 +13,8 @@ use crate::state::audit::About;
 use crate::state::context::cx;
 use crate::state::{CLUSTER_ACTOR, State, recovery};
 
-/// These starts run a release that reads `to`.
+/// Raises the format to `to`. `readers` has the start of each node that runs a release which reads
+/// it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaiseFormat {
     pub to: FormatVersion,
@@ -21,7 +22,8 @@ pub struct RaiseFormat {
 }
 
 impl State {
-    /// As the format rises to 5. The one list that each tenant has is kept from now on, with no hash.
+    /// Gives each tenant's one list to its job or certificate, as the format rises to 5. Such a
+    /// list has no hash.
     fn keep_lists_of_format_4(&mut self) {
         for id in self.keys.tenants().clone().keys().copied() {
             let Some(list) = self.keys.newest_list(&self.view, id, None) else { continue };
@@ -72,7 +74,7 @@ impl State {
             self.begin_marking_late_uploads();
         }
         if reaches(FormatVersion::V5) {
-            // The view now has a place for these.
+            // From format 5 the view has a place for these facts.
             self.view
                 .nodes
                 .clone()

@@ -44,8 +44,9 @@ impl State {
         }
     }
 
-    /// The new member is unfilled, as an empty disk is. Whoever has the group's copies hands them over,
-    /// and keeps them until enough members have them.
+    /// Replaces a retired member without copying from it. The new member is unfilled, as an empty
+    /// disk is. Whoever has the group's copies hands them over, and keeps them until enough members
+    /// have them.
     fn replace_retired(&mut self, id: GroupId, Move { from, to }: Move) {
         placement::replace_member(&mut self.view, id, Move { from, to });
         self.release_deputy(id, from);
@@ -109,7 +110,7 @@ impl State {
         Ok(())
     }
 
-    /// The epoch stays, so that neither a write nor a fill has to begin again.
+    /// The group keeps its epoch, so that neither a write nor a fill has to begin again.
     fn appoint_deputy(&mut self, id: GroupId, step: Move) {
         let Some(group) = self.view.groups.get(&id) else { return };
         let is_new = group.has_place_for(step) && !group.has_deputy_on(step.to);
@@ -123,7 +124,8 @@ impl State {
         }
     }
 
-    /// Unless the deputy has taken the seat, it will drop copies that a survey may have counted.
+    /// Ends a deputy's term. Unless it has taken the member's seat, it will drop copies that a
+    /// survey may have counted, so the proofs that relied on it lapse.
     fn release_deputy(&mut self, id: GroupId, member: NodeId) {
         let deputy = placement::remove_deputy(&mut self.view, id, member);
         if deputy.is_some_and(|node| !self.view.groups[&id].has_member(node)) {

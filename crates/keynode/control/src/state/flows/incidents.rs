@@ -75,7 +75,8 @@ impl State {
         theft.steps().iter().copied().filter(is_left).collect()
     }
 
-    /// As far as the state can tell. Only the leader hears which CAs the nodes trust.
+    /// Whether the step is done, as far as the state can tell. Only the leader hears which CAs the
+    /// nodes trust.
     pub fn is_step_met(&self, theft: &Theft, step: TheftStep) -> bool {
         let is_out = |id: &NodeId| {
             self.view.is_denied_keys(*id)

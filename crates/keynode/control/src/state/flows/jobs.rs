@@ -184,7 +184,8 @@ impl State {
         }
     }
 
-    /// After each standing. The mark stays until the certificates are issued and the disk has refilled.
+    /// Ends a disk's `missed_destruction` once it has removed the destroyed copies and refilled,
+    /// and its certificates are issued. Call this after each standing.
     pub(super) fn note_return_of_excused(&mut self, id: NodeId) {
         let walked_at = self.members[&id].standing.as_ref().and_then(|it| it.no_destroyed_keys_at);
         let is_unfilled =
@@ -198,7 +199,8 @@ impl State {
         }
     }
 
-    /// A further revocation joins the open job, whose evidence then starts afresh.
+    /// Opens a job for the tenant's revoked versions. If one is open they join it, and its evidence
+    /// starts afresh.
     pub(super) fn open_job(&mut self, tenant: TenantId) {
         self.keys.note_exposing_versions(&self.view, &self.jobs, tenant);
         let job = self.jobs.open(cx!(self), &self.recovery, &mut self.surveys, tenant);
@@ -214,8 +216,9 @@ impl State {
         }
     }
 
-    /// As the format rises to 4. Until now nothing has marked the uploads that ended after a count,
-    /// so an open job counts again. For one that has ended, whatever comes from now on is late.
+    /// Call this as the format rises to 4. Earlier formats did not mark the uploads that ended
+    /// after a count, so an open job counts again. For a job that has ended, every upload from now
+    /// on is late.
     pub(super) fn begin_marking_late_uploads(&mut self) {
         let listed = self.view.tenants.iter().filter(|(_, tenant)| tenant.exposure.is_some());
         for id in listed.map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -278,8 +281,9 @@ impl State {
         }
     }
 
-    /// A further revocation ends the survey, so it speaks for every version that is revoked now.
-    /// It counts a copy under any unrevoked key as good, so none of those may be lost (rule 5).
+    /// Whether the early survey has found every chunk rewritten. A further revocation ends that
+    /// survey, so it speaks for every version that is revoked now. It counts a copy under any
+    /// unrevoked key as good, so none of those keys may be lost (rule 5).
     pub fn is_all_rewritten(&self, asked: &IsAllRewritten) -> bool {
         let early = self.jobs.get(&asked.tenant).and_then(|job| job.early_survey);
         early.is_some_and(|(survey, began)| {
@@ -291,7 +295,8 @@ impl State {
         })
     }
 
-    /// A witness has lost its disk, so what it confirmed may be gone.
+    /// Voids what the catalog has confirmed. Call this when a witness has lost its disk, since the
+    /// copies that it confirmed may be gone.
     pub(super) fn void_surveys(&mut self) {
         self.jobs.void_catalog_proofs(&mut self.view, &mut self.surveys);
         self.void_departure_surveys();

@@ -13,8 +13,8 @@ use crate::state::{
 };
 
 impl State {
-    /// The tenant has a new active version. A sweep would leave its data under that alone, and so
-    /// make every backup useless until one has the key.
+    /// Holds the tenant's job until a backup has its new active key. The sweep would put all data
+    /// under that key, and so make every earlier backup useless.
     fn await_backup(&mut self, id: TenantId) {
         if self.jobs.contains_key(&id) && self.backups.backup_maker(&self.view).is_some() {
             self.view.tenant_mut(id).awaits_backup = true;
@@ -105,9 +105,10 @@ impl State {
         self.await_backup(id);
     }
 
-    /// An open job cannot end while the tenant has an unrevoked key that is lost (rule 5). So the
-    /// job takes such keys along, and its proof shows whether anything needs them.
-    /// Only the operator knows that no backup has them, so a scheduled rotation revokes nothing.
+    /// Gives the tenant a new key. An open job cannot end while the tenant has an unrevoked key
+    /// that is lost (rule 5), so an operator's rotation adds such keys to the job, whose proof
+    /// shows whether anything needs them. A scheduled rotation does not, since only an operator
+    /// knows that no backup has them.
     fn rotate(&mut self, order: &Order, id: TenantId, fresh: FreshKey) {
         let lost = self.lost_keys_in_the_way(id);
         if lost.is_empty() || order.actor == CLUSTER_ACTOR {

@@ -35,7 +35,7 @@ impl State {
                 Some(key) if id == UNUSED_KEY.0 => {
                     self.keys.add_cluster_key(cx!(self), UNUSED_KEY, key.fingerprint)
                 }
-                // The disks are sealed under it, so no other may take its place.
+                // The disks are sealed under this key, so no other may take its place.
                 Some(key) if id == CREDENTIAL_KEY.0 => {
                     self.view.credential_key.get_or_insert(key.fingerprint);
                 }
@@ -73,7 +73,7 @@ impl State {
         }
     }
 
-    /// Leaves out what the state has, since most disks remember the same.
+    /// Returns `memory` without what the state has already, since most disks remember the same.
     pub fn news_in(&self, mut memory: Memory) -> Memory {
         let adds_to = |id: TenantId, known: &KnownKeys, tenant: &Tenant| {
             let mut merged = KnownKeys::of(tenant);
@@ -86,7 +86,7 @@ impl State {
         memory.view.take_if(|view| !self.is_news(view));
         let tenant = |id: &TenantId| self.view.tenants.get(id);
         memory.keys.retain(|id, known| tenant(id).is_none_or(|it| adds_to(*id, known, it)));
-        // One with copies stays, to show that the disk has any.
+        // One tenant with copies stays in the traces, to show that the disk has any.
         let used = memory.traces.iter().find(|(_, it)| !it.used.is_empty()).map(|(id, _)| *id);
         memory.traces.retain(|id, traces| {
             Some(*id) == used
@@ -106,7 +106,7 @@ impl State {
         keys.remove(&UNUSED_KEY.0);
         let sealing = keys.remove(&CREDENTIAL_KEY.0);
         if let Some(key) = sealing.and_then(|known| known.live.into_values().next()) {
-            // The disks are sealed under it, so no other may take its place.
+            // The disks are sealed under this key, so no other may take its place.
             if self.recovery.mark_verified(CREDENTIAL_KEY) {
                 self.view.credential_key = None;
             }
@@ -178,7 +178,7 @@ impl State {
         self.advance_jobs([id]);
     }
 
-    /// With its first version that still has a key.
+    /// Adds a tenant that only the disks know, with its first version that still has a key.
     fn insert_recalled_tenant(&mut self, id: TenantId, known: &KnownKeys, source: &str) {
         let name = self.keys.name_for_recalled(&mut self.view, &self.recovery, id, known);
         self.keys.insert_tenant(&mut self.view, id, name);
@@ -220,7 +220,8 @@ impl State {
         }
     }
 
-    /// Takes the fingerprints of the key files that voters have for such versions, unless they differ.
+    /// Gives each version with an unknown or unverified key the fingerprint of the voters' key
+    /// files, if those agree.
     pub(super) fn identify_restored_keys(&mut self) {
         let source = "from a restored key file";
         for ((tenant, version), key) in
@@ -228,7 +229,8 @@ impl State {
         {
             self.identify_key(tenant, version, key, source);
         }
-        // Any other may be from an order that failed. It is tried for reads, and stays unverified.
+        // A file that no voter knows as committed may be from an order that failed. Reads try its
+        // key, which stays unverified.
         for ((tenant, version), key) in
             self.members.unrivalled_files(&self.view, |gaps| &gaps.unidentified)
         {
@@ -240,7 +242,8 @@ impl State {
         }
     }
 
-    /// Any of them may have been cancelled since the backup, and none can be undone.
+    /// Drops every order to destroy a key. A lost control may have cancelled it since the backup,
+    /// and a destruction cannot be undone.
     pub(super) fn suspend_destructions(&mut self) {
         for (id, tenant) in self.view.tenants.clone().into_iter().filter(|(_, it)| !it.is_emptied())
         {

@@ -89,7 +89,8 @@ impl State {
         }
         self.placement.take_groups(&mut self.view, later);
         for id in later.nodes.keys() {
-            // The voters have abandoned one since, and the others have told control better.
+            // After a lost end of the log, control's own entries for the voters are newer than the
+            // view's.
             if !(self.recovery.recalls_lost_end() && voters.contains(id)) {
                 self.take_whole_node(*id, later);
             }
@@ -99,7 +100,8 @@ impl State {
 
     fn take_whole_node(&mut self, id: NodeId, later: &ClusterView) {
         let had_erased_all = self.view.condition(id).has_erased_all;
-        // A departure goes by some marks, and clears others, so they are taken on both sides of it.
+        // Taking a departure reads some marks of the condition and clears others, so the condition
+        // is taken before and after.
         members::take_condition(cx!(self), id, later);
         match later.nodes[&id].kind {
             NodeKind::Storage => self.take_storage_node(id, later),
@@ -112,7 +114,8 @@ impl State {
         self.members.take_exit(cx!(self), id, later, had_erased_all);
     }
 
-    /// A voter that has started since the restore may be needed for a majority, so Raft drops it first.
+    /// Evicts a key node that a later view has as evicted. A voter that has started since the
+    /// restore is only marked, since it may be needed for a majority until Raft has dropped it.
     fn take_former_key_node(&mut self, id: NodeId, later: &ClusterView) {
         if self.view.is_evicted(id) {
             return;
@@ -149,7 +152,7 @@ impl State {
         if before != Membership::Member {
             self.members.take_return(cx!(self), &self.recovery, &mut self.surveys, id);
         }
-        // The view does not say who evicted a node.
+        // The view does not say who evicted a node, so control assumes that an operator did.
         if theirs.membership == Membership::Evicted {
             self.members.keep_out(id);
             self.evict(CLUSTER_ACTOR, id);
@@ -223,7 +226,8 @@ impl State {
         if lost.nodes[&id].incarnation != base.incarnation {
             self.members.note_replaced_disk(&self.view, id);
         }
-        // One that has started since has told control better.
+        // A node that has started since the gap has told control newer facts than the lost view
+        // has.
         let has_started = mine.start != base.start;
         if !has_started {
             self.members.take_pin(&mut self.view, id, lost.pins.get(&id));
@@ -234,7 +238,7 @@ impl State {
         };
         match mine.kind {
             _ if self.view.is_evicted(id) => self.members.keep_out(id),
-            // It may be one of the majority that control runs on.
+            // This voter may be one of the majority that control runs on, so an operator decides.
             NodeKind::KeyVoter => self.recovery.name_lost_eviction(cx!(self), id),
             NodeKind::KeyLearner => self.evict(CLUSTER_ACTOR, id),
             NodeKind::Storage if order == Dismissal::Abandoned && !has_started => {
@@ -254,7 +258,8 @@ impl State {
         }
     }
 
-    /// A chunk that was written to other members may be on one of control's, or on none.
+    /// Surveys the groups that had other members in the lost view. A chunk that was written to
+    /// those may be on one of control's members, or on none.
     fn doubt_lost_moves(&mut self, lost: &ClusterView) {
         let moved = lost.groups.iter().filter(|(id, theirs)| {
             let mut mine = self.view.groups_overlapping(**id).peekable();

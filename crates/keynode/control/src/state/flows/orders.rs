@@ -15,7 +15,8 @@ impl State {
         let Some(order) = numbered(&command).cloned() else { return self.dispatch_again(command) };
         self.orders.check_key(&order)?;
         if self.orders.is_done(&order) {
-            // Its success says that the key is refused now, even if that was made again meanwhile.
+            // Success must mean that the access key is refused now, even if it was made again
+            // meanwhile.
             return match command {
                 Command::RevokeAccessKey { ref access_key, .. }
                     if self.view.access_keys.contains_key(access_key) =>
@@ -35,7 +36,8 @@ impl State {
         outcome
     }
 
-    /// For a command whose repeats count too. A backup's beginning still takes its idempotency key.
+    /// Runs a command whose repeats apply too. A backup's beginning still takes its idempotency
+    /// key.
     fn dispatch_again(&mut self, command: Command) -> ControlResult<Outcome> {
         let order = match &command {
             Command::Keys(KeyCommand::Backup(RecordBackup { order, .. }))

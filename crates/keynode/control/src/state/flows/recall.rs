@@ -36,7 +36,8 @@ impl State {
         self.count_answers();
     }
 
-    /// Such a disk's node is refused as it registers, but its memory is read before that.
+    /// Control refuses such a disk's node as it registers, and must not read its memory before
+    /// that.
     pub fn is_of_another_cluster(&self, disk: Option<DiskMark>) -> bool {
         disk.is_some_and(|mark| Some(mark.cluster) != self.cluster)
     }
@@ -67,7 +68,8 @@ impl State {
         }
         let is_first = self.recovery.note_answer(node, nonce, disk);
         if is_first && has_copies && self.view.is_evicted(node) {
-            // It may have been a member since, so its copies need a new survey before it erases them.
+            // The node may have been a member since the backup, so its copies need a new survey
+            // before it erases them.
             let reason = self.members.note_unknown_copies(node);
             self.begin_departure(CLUSTER_ACTOR, node, reason);
         }
@@ -170,8 +172,9 @@ impl State {
         self.count_answers();
     }
 
-    /// A backup's steady clock is as old as the backup. Each storage disk brings its last reading.
-    /// Only those of the latest era count: it may have missed time, and then set periods on its clock.
+    /// Moves the steady clock on to a storage disk's last reading, since a backup's clock is as old
+    /// as the backup. Only readings of the latest era count: that era may have missed time, and
+    /// then set periods on its own clock.
     pub fn resume_clock(&mut self, era: Start, recalled: Timestamp) {
         if let Some(missed) = self.recovery.follow_era(&self.view, &mut self.clock, era, recalled) {
             self.clock.skip_time(missed);
@@ -205,7 +208,8 @@ impl State {
         self.recovery.revision_proving_loss(&self.view, disk, view)
     }
 
-    /// A node has shown this revision.
+    /// Begins to read the disks, if a node has shown a revision that only a lost part of the log
+    /// can have made.
     pub(in crate::state) fn recall_if_forgotten(&mut self, revision: Revision) {
         let Some(loss) = self.recovery.notice_loss(cx!(self), &self.members, revision) else {
             return;
@@ -239,7 +243,8 @@ impl State {
         }
     }
 
-    /// It gets no key, but hands over the copies that it has. `node resume` keeps it.
+    /// Evicts a node that missed the confirmation. It gets no key, but hands over the copies that
+    /// it has. `node resume` keeps it.
     pub(super) fn bar_unconfirmed(&mut self, id: NodeId) {
         let detail = format!("{}, which the restore lacked", self.view.nodes[&id].name);
         self.audit(CLUSTER_ACTOR, "evict", About::Cluster, detail);

@@ -15,12 +15,13 @@ use crate::state::audit::About;
 use crate::state::context::cx;
 use crate::state::{BackupPiece, CLUSTER_ACTOR, State, invalid, placement, recovery};
 
-/// Orders states by age.
+/// How far a state has come. Of two backups, the one with the greater progress is the later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Progress {
-    /// A restored control counts its terms anew.
+    /// The era comes first, since a restored control counts its terms anew.
     pub era: Start,
-    /// What a deposed leader logged in vain counts for less than anything that its successor did.
+    /// The term comes before the revision, since a deposed leader may have logged revisions that
+    /// were never committed.
     pub term: u64,
     pub revision: Revision,
     /// Not every order makes a new revision of the view, but each is audited.
@@ -28,8 +29,8 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Before format 4 a state had no term. Of two that differ, the one with more revisions may then
-    /// be a deposed leader's, and nothing shows that.
+    /// Whether the greater progress is sure to be the later state. Before format 4 a state had no
+    /// term, so the one with more revisions may be a deposed leader's.
     pub fn is_comparable_to(self, other: Self) -> bool {
         self == other || self.era != other.era || self.term.max(other.term) > 0
     }
@@ -54,7 +55,8 @@ impl State {
         self.format() >= FormatVersion::V5 && !is_backed_up && !self.members.keys().any(has_stored)
     }
 
-    /// For the copy of the state that goes into that backup, which no command reaches.
+    /// Notes a backup's step in the copy of the state that goes into that backup. No command
+    /// reaches that copy.
     pub fn note_own_backup(&mut self, place: &str, step: BackupStep) -> ControlResult<()> {
         self.backups.take_backup_step(
             cx!(self),
@@ -62,8 +64,8 @@ impl State {
         )
     }
 
-    /// For a backup that is to be restored. The cluster's format may have risen since, and only in
-    /// that format can nodes tell all that they remember.
+    /// Raises the format of a backup that is to be restored. The cluster's format may have risen
+    /// since, and only in that format can nodes tell all that they remember.
     #[must_use]
     pub fn in_newest_format(mut self) -> Self {
         if self.recovery.may_need_confirmation(&self.view) {
@@ -77,17 +79,19 @@ impl State {
         self
     }
 
-    /// Then this state need not descend from `earlier`.
+    /// Whether control went back after `earlier`, so that this state need not descend from it.
     pub fn was_restored_since(&self, earlier: &Self) -> bool {
         self.recovery.least_start() != earlier.recovery.least_start()
     }
 
-    /// A process from before a restore would store the view over the one that its disk remembers,
-    /// and act on outdated orders. It is refused a lease too, and so starts again.
+    /// Whether this node's process dates from before a restore, and so must be shown no view. It
+    /// would store the view over the one that its disk remembers, and act on outdated orders. It is
+    /// refused a lease too, and so starts again.
     pub fn has_outlived_its_control(&self, id: NodeId) -> bool {
         self.recovery.has_recall()
             && self.view.nodes.get(&id).is_none_or(|node| match node.kind {
-                // An eviction closes its start too, and it has to see that one.
+                // An eviction closes a storage node's start too, and the node must still see that
+                // view.
                 NodeKind::Storage => {
                     self.recovery.is_gathering()
                         || !self.recovery.has_started_since_restore(&self.view, id)
@@ -126,7 +130,8 @@ impl State {
         Ok(())
     }
 
-    /// The date may be wrong. No counter outruns the revision, so that of the newest view bounds them all.
+    /// Moves every counter past what a lost control can have used. No counter outruns the revision,
+    /// so the newest view's revision bounds them all, even if the date is wrong.
     pub(super) fn jump_past(&mut self, newest: Revision) {
         let floor = self.recovery.begin_era_past(cx!(self), newest);
         self.surveys.skip_ids_to(floor);

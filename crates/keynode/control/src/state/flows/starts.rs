@@ -15,9 +15,10 @@ use crate::state::context::cx;
 use crate::state::{CLUSTER_ACTOR, Outcome, State, check_name, invalid, members, placement};
 
 impl State {
-    /// An earlier disk lacks what the present one took meanwhile. So it may displace a witness only
-    /// beside a majority of others, which have every write, and a voter only beside a majority.
-    /// A stand-in, like an empty disk, is a fault and no choice, so it is always taken.
+    /// Refuses an earlier disk while the cluster needs the present one, since the earlier one lacks
+    /// what was written meanwhile. It may displace a witness or a voter only if the others are a
+    /// majority. An empty disk or a stand-in is always taken, since that is a fault and nobody's
+    /// choice.
     fn check_returning_disk(&self, id: NodeId, disk: Option<DiskMark>) -> ControlResult<()> {
         let returns = (self.members.get(&id).zip(disk)).is_some_and(|(record, mark)| {
             record.former_disks.would_resume(mark)
@@ -47,7 +48,8 @@ impl State {
         ))
     }
 
-    /// The node keeps its disk, as the folder may yet be mounted. It reports again once it is.
+    /// A folder of the node seems to be missing, so what it has proved lapses. It keeps its
+    /// incarnation, as the folder may yet be mounted, and then reports again.
     fn distrust_folder(&mut self, id: NodeId) {
         if !self.view.is_evicted(id) {
             self.jobs.void_disk_reports(id);
@@ -184,8 +186,8 @@ impl State {
                 Err(ControlError::StartedSince(latest))
             }
             _ => {
-                // It may have moved to this host after the backup that control was restored from.
-                // A voter has lost its disk with control.
+                // The node may have moved to this host after the backup that control was restored
+                // from. A voter may have too, since it lost its disk with control.
                 let may_have_moved = latest < self.recovery.least_start()
                     && (self.recovery.has_recall() && request.disk.is_some()
                         || request.kind == NodeKind::KeyVoter && latest == Start(0));
@@ -203,7 +205,8 @@ impl State {
 
     pub(in crate::state) fn renew(&mut self, renewals: Vec<(NodeId, Renewal)>) -> Outcome {
         for (id, renewal) in &renewals {
-            // Any other sender is refused, and shows its disk as it starts again.
+            // Only the present start proves a loss here. Any other is refused a lease, and shows
+            // its disk as it starts again.
             if self.recovery.has_forgotten(renewal.fenced)
                 && self.view.is_present_start(*id, renewal.start)
             {
@@ -272,7 +275,8 @@ impl State {
         self.advance_jobs(self.jobs.proven_jobs());
     }
 
-    /// Notes a refusal for `status` and for `node resume`. Call it last before a registration applies.
+    /// Refuses a start where the node's disk seems to be missing. Call this as the last check of a
+    /// registration.
     fn admit_place(&mut self, id: NodeId, request: &Register) -> ControlResult<()> {
         let was_refused = self.members.get(&id).is_some_and(|record| record.misplaced.is_some());
         let Some(why) = self.members.judge_place(

@@ -27,7 +27,8 @@ impl State {
             (DeletionStep::Begin(order, _), None, _) => {
                 keys::check_tenant(&self.view, id)?;
                 self.audit(&order.actor, "delete-tenant", About::Tenant(id), "");
-                // From format 4 they are only out of use, until the deletion is sure to go on.
+                // From format 4 the access keys are only out of use, until the deletion is sure to
+                // go on.
                 if self.format() < FormatVersion::V4 {
                     self.access.revoke_access_keys(cx!(self), &order, id)?;
                 }
@@ -56,7 +57,7 @@ impl State {
         self.open_job(id);
     }
 
-    /// Whether its keys are destroyed, and the certificate is issued.
+    /// Whether the tenant's keys are all destroyed, and their certificates are issued.
     pub fn is_deleted(&self, id: TenantId) -> bool {
         self.view.tenants[&id].is_emptied()
             && !self.jobs.contains_key(&id)
@@ -92,7 +93,7 @@ impl State {
             .filter_map(holder)
             .try_for_each(|id| keys::refuse_if_deleting(&self.view, *id))?;
         let new: BTreeSet<_> = names.iter().filter(|name| holder(name).is_none()).collect();
-        // Not in `check_name`, since an old log may have made such a tenant.
+        // This check is not in `check_name`, since an old log may have made such a tenant.
         if let Some(name) =
             new.iter().find(|it| self.keys.tenant_with_lasting_name(&self.view, it).is_some())
         {

@@ -11,7 +11,8 @@ use keyfall_types::{ChunkId, FormatVersion, NodeId, TenantId};
 use crate::state::audit::About;
 use crate::state::{CLUSTER_ACTOR, Stage, State, invalid};
 
-/// They may stay in the view for good, where each takes 16 bytes.
+/// Written-off chunks are bounded, since they may stay in the view for good. Each takes 16 bytes
+/// there.
 const MOST_CHUNKS_PER_TENANT: usize = 10_000;
 const CHUNKS_PER_AUDIT_ENTRY: usize = 64;
 
@@ -20,7 +21,7 @@ fn describe<'a>(chunks: impl IntoIterator<Item = &'a ChunkId>) -> String {
 }
 
 impl State {
-    /// What must hold whatever the disks say.
+    /// Refuses a write-off for the reasons that do not depend on what the disks have found.
     pub fn check_write_off(&self, tenant: TenantId) -> ControlResult<()> {
         self.check_current()?;
         let blocker = if self.format() < FormatVersion::V5 {

@@ -25,7 +25,8 @@ impl Jobs {
         recovery.may_appoint_deputies(view) && members[&id].departure.is_some() && !view.is_up(id)
     }
 
-    /// A destruction leaves these disks no witnesses, so the others must still cover every write.
+    /// Whether each of these disks may still be excused. A destruction unfills them, so each of
+    /// their groups must keep a majority of other witnesses.
     pub fn are_valid(
         &self,
         view: &ClusterView,
@@ -56,7 +57,8 @@ impl Jobs {
         self.void_proofs_with(view, surveys, |excuses| excuses.contains_key(&disk));
     }
 
-    /// After each command that has changed a node or a group.
+    /// Voids the proofs whose excuses have stopped being valid. Call this after each command that
+    /// has changed a node or a group.
     pub(in crate::state) fn end_lapsed_excuses(
         &mut self,
         view: &mut ClusterView,
@@ -64,7 +66,7 @@ impl Jobs {
         members: &Members,
         surveys: &mut Surveys,
     ) {
-        // Thousands of jobs may have the same.
+        // Thousands of jobs may have the same excuses, so each set is judged once.
         let all = BTreeSet::from_iter(self.open.values().map(|job| &job.excused));
         let lapsed = Vec::from_iter(
             all.into_iter().filter(|it| !self.are_valid(view, recovery, members, it)).cloned(),

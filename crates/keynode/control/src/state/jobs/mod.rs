@@ -78,21 +78,21 @@ pub enum Stage {
     Proven(Proof),
 }
 
-/// Its evidence is about all of the tenant's revoked versions together.
+/// A tenant's open job. Its evidence is about all of the tenant's revoked versions together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobRecord {
     pub id: JobId,
     pub started_at: Timestamp,
-    /// Of the latest revocation.
+    /// The revision of the latest revocation.
     pub revoked_revision: Revision,
     pub fenced_at: Option<Timestamp>,
     pub reports: OrdMap<NodeId, DiskReport>,
     pub stage: Stage,
-    /// It was steered or shared the nodes, so its time says nothing of their speed.
+    /// The job was steered or shared the nodes, so its time says nothing of their speed.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub held_back: bool,
-    /// With the revision that began it. It is for nodes that cannot read a segment, and so cannot
-    /// report. It is no part of the proof, and ends as the proof's own survey begins.
+    /// A survey for nodes that cannot read a segment and so cannot report, with the revision that
+    /// began it. It is no part of the proof, and ends as the proof's own survey begins.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub early_survey: Option<(SurveyId, Revision)>,
     /// What the latest proof counted as exposed.
@@ -137,7 +137,8 @@ impl Jobs {
         }
     }
 
-    /// The oldest job comes first. Versions whose job is lost get a new number.
+    /// Groups these versions by the job that revoked them, oldest job first. Versions whose job is
+    /// lost get a new id.
     pub(super) fn split_by_job(
         &mut self,
         keys: &Keys,
@@ -175,7 +176,8 @@ impl Jobs {
             }
             earlier
         } else {
-            // A lower number marks a job from before a restore, which did not always skip them.
+            // Ids below the era mark jobs from before a restore. A restore before format 4 did not
+            // skip those ids.
             if cx.view.format >= FormatVersion::V4 && recovery.takes_reports_of_keys() {
                 self.last_job = self.last_job.max(recovery.least_start().0);
             }

@@ -49,7 +49,8 @@ impl Jobs {
         }
     }
 
-    /// A witness has lost its disk, so what it confirmed may be gone.
+    /// Voids what the catalog has confirmed. Call this when a witness has lost its disk, since the
+    /// copies that it confirmed may be gone.
     pub(in crate::state) fn void_catalog_proofs(
         &mut self,
         view: &mut ClusterView,
@@ -159,7 +160,8 @@ impl Jobs {
         self.open[&tenant].swept_at =
             (cx.view.format >= FormatVersion::V5).then_some(cx.clock.now());
         if cx.view.format >= FormatVersion::V4 && keys.is_exposure_of_job(cx.view, tenant) {
-            // A certificate may have the first count already, so a further one leaves out the same.
+            // A certificate may have the first count already, so a further count must leave out the
+            // same late uploads.
             let revision = cx.view.next_revision();
             if let Some(Exposure { counted_at, .. }) = &mut cx.view.tenant_mut(tenant).exposure {
                 *counted_at = Some(counted_at.map_or(revision, |first| first.min(revision)));

@@ -14,7 +14,7 @@ use crate::state::{CLUSTER_ACTOR, Recovery};
 /// What control knows of the cluster's own keys beyond the view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterKeyRecord {
-    /// When the newest was made.
+    /// The revision that made the newest of them.
     pub made: Revision,
     /// How many key nodes had left when the present credential key was made.
     former_key_nodes: usize,
@@ -27,7 +27,7 @@ impl Keys {
         self.cluster_keys.voter_list.as_ref()
     }
 
-    /// A key of its own that the cluster should make now.
+    /// The key for its own use that the cluster should make now, if any.
     pub fn due_cluster_key(
         &self,
         view: &ClusterView,
@@ -38,7 +38,7 @@ impl Keys {
         }
         // A key node that has left may have kept the credential key.
         let has_left = view.former_key_nodes().count() > self.cluster_keys.former_key_nodes;
-        // The one that had replaced it after a restored backup is lost.
+        // A lost control had replaced the credential key after the backup, and the new key is lost.
         let is_outdated = recovery.least_credential_version() > view.credential_version();
         view.next_credential_key()
             .filter(|_| has_left || is_outdated || view.is_credential_key_leaked())
@@ -82,7 +82,8 @@ impl Keys {
     }
 }
 
-/// Storage nodes store nothing without it. In format 4 it comes only with the first tenant.
+/// Whether the first credential key is due. Storage nodes store nothing without it. In format 4 it
+/// comes only with the first tenant.
 fn may_add_first_credential_key(view: &ClusterView) -> bool {
     view.credential_key.is_none() && view.format >= FormatVersion::V5
 }

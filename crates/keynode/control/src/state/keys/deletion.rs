@@ -17,13 +17,15 @@ pub enum DeletionStep {
     Emptied(TenantId),
     /// A version is held or retained (rule 8).
     Cancel(TenantId),
-    /// A count that began after the fence of the order with this id has found none.
+    /// A count that began after the fence of the order with this id has found no version held or
+    /// retained.
     #[serde(with = "keyfall_types::only_v4")]
     Cleared((TenantId, u64)),
 }
 
 impl Keys {
-    /// The id of the order whose deletion may delete nothing until the tenant is counted again.
+    /// The id of the order to delete the tenant, while no count has yet shown that it has no locked
+    /// version. Until then nothing is deleted.
     pub fn uncleared_deletion(&self, id: TenantId) -> Option<u64> {
         let record = &self.tenants[&id];
         record.deleted_by.as_ref().filter(|_| !record.is_clear_of_locks).map(|order| order.id)

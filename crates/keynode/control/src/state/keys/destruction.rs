@@ -13,7 +13,7 @@ use crate::state::context::Context;
 use crate::state::{Clock, Destroyed, Jobs, Recovery, access, invalid};
 
 impl Keys {
-    /// Those of `chosen`, or of all, that are revoked. None if they are destroyed already.
+    /// The revoked versions among `chosen`, or all if it is empty. Destroyed versions are left out.
     pub(in crate::state) fn revoked_among(
         &self,
         view: &ClusterView,
@@ -50,7 +50,8 @@ impl Keys {
         }
     }
 
-    /// Leaves alone a destruction that is scheduled already.
+    /// Has the version destroyed once the proof is complete, unless its destruction is scheduled
+    /// already.
     pub(in crate::state) fn destroy_version_on_proof(
         &mut self,
         cx: &mut Context,
@@ -98,7 +99,8 @@ impl Keys {
         if is_later { clock.now().plus(left) } else { date }
     }
 
-    /// As the format rises to 4. The steady clock lags by all downtime, which must not put them off.
+    /// Gives each ordered destruction a time on the steady clock, as the format rises to 4. Without
+    /// one it would be put off by all earlier downtime, which that clock has not counted.
     pub(in crate::state) fn time_open_destructions(
         &mut self,
         view: &ClusterView,

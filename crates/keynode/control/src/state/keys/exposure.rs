@@ -28,14 +28,15 @@ impl Keys {
         (view.format >= FormatVersion::V5).then(|| list.into())
     }
 
-    /// False while a prune runs beside the list of an earlier leak.
+    /// Whether the tenant's list of exposed objects belongs to its open job. It does not while a
+    /// prune runs beside the list of an earlier leak.
     pub(in crate::state) fn is_exposure_of_job(&self, view: &ClusterView, id: TenantId) -> bool {
         let tenant = &view.tenants[&id];
         let covers = |it: &Exposure| tenant.revoked_versions().all(|version| it.includes(version));
         tenant.exposure.as_ref().is_some_and(|it| covers(it) || self.runs_again(view, id, it.job))
     }
 
-    /// Copies under the revoked versions may have been rewritten until now.
+    /// Notes that copies under the revoked versions may have been rewritten under the active one.
     pub(in crate::state) fn note_heir(&mut self, view: &ClusterView, clock: &Clock, id: TenantId) {
         let (tenant, now) = (view.tenants[&id].clone(), clock.now());
         for version in tenant
@@ -132,7 +133,8 @@ impl Keys {
         }
     }
 
-    /// Where control does not know when a version was revoked, every read counts.
+    /// From when on a read counts as exposed. If control does not know when a version was revoked,
+    /// every read counts.
     pub fn exposed_since(&self, id: TenantId) -> Timestamp {
         let Some(tenant) = self.tenants.get(&id) else { return Timestamp(0) };
         let times = tenant.exposing_versions.iter().map(|version| {

@@ -10,9 +10,11 @@ use keyfall_types::{FormatVersion, Revision, TenantId};
 use super::{Keys, TenantRecord, VersionRecord};
 use crate::state::{Backups, Destroyed};
 
-/// A destroyed version is certified again if the backup has it, so the view keeps some of those too.
+/// The view keeps the history of this many latest versions, destroyed ones too. A restore from a
+/// backup that has such a version certifies it again.
 const LATEST_VERSIONS: usize = 16;
-/// Destroyed versions that the newest backup lacks. Every node stores the view, so they are bounded.
+/// The view also keeps this many destroyed versions that the newest backup lacks. Every node stores
+/// the view, so they are bounded.
 const VERSIONS_SINCE_BACKUP: usize = 256;
 const UNKNOWN_ACTOR: &str = "unknown";
 
@@ -79,7 +81,8 @@ impl Keys {
                 let record = VersionRecord {
                     fingerprint: end.fingerprint,
                     created_at: history.created_at.unwrap_or(end.time),
-                    // It may become the first, whose revisions stand for the tenant's.
+                    // This version may become the tenant's first, whose revisions say when the
+                    // tenant was made.
                     created_revision: first.created_revision,
                     made_after: first.made_after,
                     revoked: Some(history.revoked.clone().unwrap_or(unknown)),
@@ -96,8 +99,9 @@ impl Keys {
         }
     }
 
-    /// Whatever a disk has added to the records since `before` bears the present time and the cluster's
-    /// name. This takes the true ones from `later`, and marks the rest as unknown.
+    /// Dates what a disk has added to the records since `before`, which so far bears the present
+    /// time and the cluster's name. The true time and actor come from `later`, or are marked as
+    /// unknown.
     pub(in crate::state) fn recall_history(
         &mut self,
         view: &mut ClusterView,
@@ -117,7 +121,7 @@ impl Keys {
         for (id, theirs) in later.iter().flat_map(|it| &it.tenants) {
             for (version, history) in &theirs.history {
                 let record = self.tenants.get(id).and_then(|it| it.versions.get(version));
-                // What is certified is never worded anew.
+                // A destroyed version keeps its facts, since its certificate must not change.
                 let is_live = view.key_state(*id, *version) != Some(KeyState::Destroyed);
                 if !record.is_some_and(|it| it.is_creation_undated || it.is_revocation_undated)
                     || !is_live

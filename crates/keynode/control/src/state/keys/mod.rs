@@ -96,13 +96,13 @@ pub struct VersionRecord {
     /// revocation to its last proof. `None` if it was revoked before format 4.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub heirs: Option<std::ops::RangeInclusive<KeyVersion>>,
-    /// If a control that is lost made it: a revision from before that.
+    /// A revision from before the version was made, if a lost control made it.
     #[serde(default, with = "keyfall_types::since_v4")]
     pub made_after: Option<Revision>,
     /// A restore has lost the time, so `created_at` is when control learned of the version.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub is_creation_undated: bool,
-    /// The same for `revoked`.
+    /// A restore has lost the time of the revocation, so `revoked` says when control learned of it.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub is_revocation_undated: bool,
     /// A responder revoked it, and no admin has set or cancelled its destruction.
@@ -189,7 +189,8 @@ impl Keys {
         })
     }
 
-    /// A tenant answers to the name that it has once another has taken its own, even before that.
+    /// The name that the tenant will have once another has taken its own. It answers to that name
+    /// from the start.
     pub fn lasting_name(&self, view: &ClusterView, id: TenantId) -> Option<String> {
         (view.format >= FormatVersion::V6).then(|| view.tenants[&id].name_once_taken(id))
     }
@@ -225,7 +226,7 @@ impl Keys {
             .fold(self.cluster_keys.made, Revision::max)
     }
 
-    /// The caller gives it a key version.
+    /// Adds a tenant with no key. The caller must give it a key version.
     pub(super) fn insert_tenant(&mut self, view: &mut ClusterView, id: TenantId, name: String) {
         self.tenant_names.insert(name.clone(), id);
         let tenant = Tenant { name, active: KeyVersion::FIRST, ..Tenant::default() };

@@ -20,7 +20,8 @@ pub(in crate::state) fn is_emptied(known: &KnownKeys) -> bool {
 }
 
 impl Keys {
-    /// Its key is older than its record, so disks that left in between may have it.
+    /// Notes that a lost control made this version. Its key is older than its record, so disks that
+    /// left in between may have it.
     pub(in crate::state) fn note_recalled(
         &mut self,
         recovery: &Recovery,
@@ -83,7 +84,8 @@ impl Keys {
                 self.give_up_name(view, holder);
                 known.name.clone()
             }
-            // The order that made the holder was cut short, and given again.
+            // The order that made the name's holder was never committed, and was given again for
+            // this tenant.
             Some((holder, _))
                 if recovery.is_key_unverified(view, (holder, KeyVersion::FIRST))
                     && !is_emptied(known) =>
@@ -138,7 +140,7 @@ impl Keys {
     }
 }
 
-/// Whether it is for the disks to say which key has that number.
+/// Whether control must learn from the disks which key has this number.
 pub(in crate::state) fn is_unidentified(
     view: &ClusterView,
     recovery: &Recovery,
@@ -149,7 +151,8 @@ pub(in crate::state) fn is_unidentified(
     key.fingerprint == Fingerprint::UNKNOWN || recovery.is_key_unverified(view, (id, version))
 }
 
-/// The tenant's keys with what `traces` adds. They do not tell a destroyed version from a revoked one.
+/// The tenant's keys with what `traces` adds. Traces do not tell a destroyed version from a revoked
+/// one.
 pub(in crate::state) fn traced_keys(
     view: &ClusterView,
     recovery: &Recovery,
@@ -179,7 +182,8 @@ pub(in crate::state) fn traced_keys(
     known
 }
 
-/// Its name, its keys and the work on them follow from what `later_keys` has recalled.
+/// Takes a tenant's settings from a later view. Its name, its keys and its job stay, since
+/// `later_keys` has recalled those.
 pub(in crate::state) fn take_tenant(view: &mut ClusterView, id: TenantId, theirs: &Tenant) {
     if !view.tenants.contains_key(&id) {
         return;

@@ -12,7 +12,8 @@ use crate::state::jobs::UNKNOWN_JOB;
 use crate::state::{Backups, Jobs};
 
 impl Keys {
-    /// The open job may soon take a later one's number.
+    /// Notes on each revoked version which job revoked it, since the open job may soon take a later
+    /// job's id.
     pub(in crate::state) fn note_jobs_of_revoked_versions(
         &mut self,
         view: &ClusterView,
@@ -58,7 +59,7 @@ impl Keys {
         if jobs.contains_key(&id) {
             self.publish_history(view, backups, id);
         }
-        // Their revocations say from when on a read counts.
+        // The revocations of these versions say from when on a read counts as exposed.
         let exposing = theirs.history.keys().copied().filter(|it| told(*it) == Some(newest.job));
         for version in exposing.chain([newest.through]) {
             if !self.tenants[&id].exposing_versions.contains(&version) {

@@ -13,12 +13,14 @@ use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{Backups, Jobs, Stage};
 
-/// A near deadline would raise the sweep's share of the disks, at the clients' cost.
+/// A routine job gets a far deadline, since a near one would raise the sweep's share of the disks
+/// at the clients' cost.
 const ROUTINE_DEADLINE: Duration = Duration::from_hours(30 * 24);
 /// Standing orders begin no job while this many routine jobs are at work.
 const ROUTINE_JOBS_AT_ONCE: usize = 4;
 
-/// Each tenant has its own moment in the last tenth of `age`, so that those made together part.
+/// Each tenant comes due at its own moment in the last tenth of `age`, so that tenants which were
+/// made together are not rekeyed together.
 fn due_age(id: TenantId, age: Duration) -> Duration {
     age - age / 10_000 * (id.0 % 1000) as u32
 }
@@ -34,7 +36,7 @@ impl Keys {
         self.tenants[&id].versions[&version].revoked.as_ref().is_some_and(|act| act.is_routine)
     }
 
-    /// The same, for a version that is not destroyed yet.
+    /// Whether the version was revoked by routine, and is not destroyed yet.
     pub(super) fn is_revoked_by_routine(
         &self,
         view: &ClusterView,
@@ -45,7 +47,7 @@ impl Keys {
             && self.was_revoked_by_routine(id, version)
     }
 
-    /// Any other revocation makes the whole job a real one.
+    /// Makes the tenant's routine job answer a leak. Any revocation but a routine one does that.
     pub(super) fn end_routine(&mut self, cx: &mut Context, actor: &str, id: TenantId) {
         for version in Vec::from_iter(cx.view.tenants[&id].revoked_versions()) {
             if self.was_revoked_by_routine(id, version) {
@@ -102,7 +104,8 @@ impl Keys {
             let most =
                 tenant.rekey_after.filter(|_| tenant.job.is_none() && tenant.deletion.is_none())?;
             let made = self.tenants[&id].versions[tenant.live_keys.keys().next()?].created_at;
-            // A version that was made under a clock that was ahead would otherwise stay as long.
+            // A date in the future counts as age too. Otherwise a version that was made under a
+            // clock that was ahead would stay for that much longer.
             (now.since(made).max(made.since(now)) >= due_age(id, most)).then_some((made, id))
         };
         let mut due = Vec::from_iter(view.tenants.iter().filter_map(|(id, it)| due_since(*id, it)));

@@ -33,7 +33,8 @@ fn to_whole_days(time: Duration) -> Duration {
 }
 
 impl Keys {
-    /// Earlier formats have no place for it.
+    /// Always false before format 4, whose view cannot say that a tenant is at its quota of
+    /// objects.
     pub fn reaches_object_quota(&self, view: &ClusterView, tenant: TenantId, usage: Usage) -> bool {
         view.format >= FormatVersion::V4
             && view.tenants[&tenant].quota.are_objects_reached_by(usage)
@@ -103,7 +104,8 @@ pub(in crate::state) fn change_tenants(
     Ok(())
 }
 
-/// For a disk that is heard after the others have started. Its word can only take a right away.
+/// Takes suspensions from a disk that is heard after the others have started. Such a disk's word
+/// can only take a right away.
 pub(in crate::state) fn take_late_suspensions(cx: &mut Context, later: &ClusterView, source: &str) {
     for (id, theirs) in &later.tenants {
         if theirs.is_suspended && cx.view.tenants.get(id).is_some_and(|it| !it.is_suspended) {

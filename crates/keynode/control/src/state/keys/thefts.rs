@@ -24,7 +24,8 @@ impl Keys {
         view.tenants.keys().copied().filter(has_one).collect()
     }
 
-    /// Those for which the leader should begin a job now. A routine job lists no exposure, so it does not do.
+    /// The tenants for which the leader should begin a job now. A routine job is not enough, since
+    /// it lists no exposed objects.
     pub fn tenants_to_reprotect(&self, view: &ClusterView, theft: &Theft) -> Vec<TenantId> {
         if !theft.is_contained() || !theft.awaits(TheftStep::TenantKeys) {
             return Vec::new();

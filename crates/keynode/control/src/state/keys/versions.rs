@@ -11,8 +11,9 @@ use crate::state::context::Context;
 use crate::state::{Backups, Clock, FreshKey, KeyOrder, access, invalid};
 
 impl Keys {
-    /// Whether this key is destroyed. A number alone counts only if a restore has left control no
-    /// fingerprint for it: the destruction proved that no object needs any key of that number.
+    /// Whether this key is destroyed. If a restore has left control no fingerprint for the version,
+    /// its number decides, since the destruction proved that no object needs any key of that
+    /// number.
     pub fn has_destroyed(
         &self,
         view: &ClusterView,

@@ -22,8 +22,8 @@ pub fn node_is_up(name: &str) -> Blocker {
 }
 
 impl Members {
-    /// The voters that run, but whose audit is level with no other's. One that may have lost entries
-    /// reports that until it has fetched from enough others.
+    /// The running voters whose audit is level with no other voter's. A voter that may have lost
+    /// entries reports that until it has fetched from enough others.
     pub fn voters_refilling_audit(&self, view: &ClusterView) -> impl Iterator<Item = NodeId> {
         let has_peers = view.key_voters().nth(1).is_some();
         let running = view.key_voters().filter(|id| view.is_up(*id) && !view.is_abandoned(*id));
@@ -57,7 +57,8 @@ impl Members {
         actor: &str,
         id: NodeId,
     ) -> bool {
-        // `node resume` leaves the mark, but takes the departure back.
+        // `node resume` leaves a node marked as abandoned, but ends its departure. The order then
+        // applies again.
         if cx.view.is_abandoned(id) && self.records[&id].stays_out {
             return false;
         }
@@ -65,7 +66,7 @@ impl Members {
         cx.audit(actor, "abandon", About::Cluster, node.name);
         cx.change_condition(id, |condition| condition.abandoned = true);
         let record = &mut self.records[&id];
-        // It may only be cut off, and must get no lease when the link is mended.
+        // The node may only be cut off, and must get no lease when the link is mended.
         (record.closed, record.stays_out) = (true, true);
         record.former_disks.forbid_resuming();
         true

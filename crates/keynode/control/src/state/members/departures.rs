@@ -17,10 +17,10 @@ use crate::state::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
-    /// Stays a member, holding nothing, until it stops.
+    /// The node gives up all its data, and stays a member until it stops.
     Drain,
     Evict,
-    /// It was down or sick for too long. Ends if it is fit again in time.
+    /// The node was down or sick for too long. The departure ends if it is fit again in time.
     Silent,
 }
 
@@ -37,9 +37,9 @@ pub struct Departure {
     pub stage: DepartureStage,
 
     pub(in crate::state) actor: String,
-    /// Version 1 surveys only the groups that the node has left since.
+    /// The groups that the node has left since it began to leave. Format 1 surveys only these.
     former_groups: BTreeSet<GroupId>,
-    /// From this revision on, it was given no group.
+    /// From this revision on, control gave the node no group.
     #[serde(default, with = "keyfall_types::since_v2")]
     since: Revision,
     /// Whether the node has yet said that its files of the access log are handed over. `None` if it
@@ -79,7 +79,8 @@ impl Members {
     pub fn has_emptied_disk(&self, view: &ClusterView, recovery: &Recovery, id: NodeId) -> bool {
         let record = &self.records[&id];
         let empty_at = record.standing.as_ref().and_then(|standing| standing.empty_at);
-        // Its standing ends with its lease and with control, but its word holds until its next start.
+        // A node's standing ends with its lease, and in a restore. But a disk that was empty stays
+        // so until the node next starts.
         let told_earlier = view.condition(id).has_emptied_disk
             && !(view.is_up(id) && recovery.has_started_since_restore(view, id))
             && !recovery.recalls_lost_end();
@@ -106,8 +107,8 @@ impl Members {
             .is_some_and(|it| it.reason == Reason::Drain && it.has_handed_log_over == Some(false))
     }
 
-    /// The nodes that may still be copying the access log because this one is leaving. If it is down,
-    /// the others count its files as lost, since a wait would only hold up jobs.
+    /// The nodes that may still be copying the access log because `id` is leaving. If `id` is down,
+    /// this names no other node: they count its files as lost, and a wait would only hold up jobs.
     pub(in crate::state) fn handing_log_over(
         &self,
         view: &ClusterView,
@@ -158,8 +159,8 @@ impl Members {
         Ok(())
     }
 
-    /// An outage counts only while the node is a member. Otherwise the one that it was evicted for
-    /// would evict it again, unless a renewal came first.
+    /// Makes the node a member, and counts its outage from now. Otherwise the outage that it was
+    /// evicted for would evict it again, unless a renewal came first.
     fn readmit(&mut self, cx: &mut Context, id: NodeId) {
         if cx.view.format >= FormatVersion::V6 && cx.view.is_evicted(id) {
             let record = &mut self.records[&id];
@@ -228,8 +229,9 @@ impl Members {
         Ok(())
     }
 
-    /// Only an operator gives the sealing key back, since whoever has the node's identity can claim
-    /// to have found another disk.
+    /// An evicted node says that it has erased its catalogs, so it gets no sealing key from now on.
+    /// Only an operator undoes that, since whoever has the node's identity can claim to have found
+    /// another disk.
     pub(in crate::state) fn catalogs_erased(
         &mut self,
         cx: &mut Context,
@@ -238,7 +240,8 @@ impl Members {
     ) -> ControlResult<()> {
         self.check_catalogs_erased(cx.view, id, start)?;
         let record = &self.records[&id];
-        // It may run on an empty directory, while the disk that it was evicted with is not mounted.
+        // The node may run on an empty directory, while the disk that it was evicted with is not
+        // mounted.
         let has_other_disk = record.former_disks.any_since(record.evicted_at);
         let stays_out = cx.view.is_evicted(id) && record.stays_out && !record.was_drained;
         if stays_out && !has_other_disk && !cx.view.condition(id).has_erased_all {
@@ -382,7 +385,8 @@ impl Members {
         incarnation: Incarnation,
     ) -> ControlResult<bool> {
         if cx.view.format >= FormatVersion::V4 && cx.view.is_former_key_node(id) {
-            // It stays out for good, but no key is as old as this.
+            // The key node stays out for good. No key is as old as revision 0, so no new
+            // certificate lists it.
             self.records[&id].unerased_since = Some(Revision(0));
             return Ok(true);
         }

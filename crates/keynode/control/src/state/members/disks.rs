@@ -26,14 +26,15 @@ const COUNTERS_PER_START: u64 = 1 << 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FormerDisks {
     disks: BTreeMap<Incarnation, FormerDisk>,
-    /// Of all that the node has had, so that no two disks get one number.
+    /// The highest incarnation that the node has had, so that no two disks get one number.
     highest: Incarnation,
     #[serde(default, with = "keyfall_types::since_v5")]
     root_at_upgrade: Option<RootAtUpgrade>,
     /// When the present disk came, by control's uptime, if it may be a bare mount point.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) stand_in_since: Option<Duration>,
-    /// What the present disk showed as it came. It shows that again if it could not store control's answer.
+    /// The incarnation and the counter that the present disk showed as it came. It shows them again
+    /// if it could not store control's answer.
     #[serde(default, with = "keyfall_types::since_v6")]
     came_with: Option<(Incarnation, DiskCounter)>,
     /// The last disk that was no bare mount point, and how deep its segments lay.
@@ -43,13 +44,13 @@ pub struct FormerDisks {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct FormerDisk {
-    /// The last that it sent. A disk with a lower one is only an old copy of it.
+    /// The last counter that the disk sent. A disk with a lower one is only an old copy of it.
     counter: DiskCounter,
-    /// When another was found in its place.
+    /// When the node started on another disk in its place.
     left: Revision,
     /// False once the node was evicted, or an operator has given the disk up.
     may_resume: bool,
-    /// It had been drained or evicted, and had shown that it holds no copies.
+    /// The disk had been drained or evicted, and had shown that it holds no copies.
     #[serde(default, with = "keyfall_types::since_v6")]
     left_empty: bool,
 }
@@ -60,7 +61,8 @@ impl FormerDisks {
         self.disks.values().any(|disk| disk.left >= revision)
     }
 
-    /// The same for copies and keys. A disk that left empty may still have its catalog.
+    /// Whether one of them may have copies or keys that existed at `revision`. A disk that left
+    /// empty has neither, though it may still have its catalog.
     pub fn any_unerased_since(&self, revision: Revision) -> bool {
         self.disks.values().any(|disk| disk.left >= revision && !disk.left_empty)
     }
@@ -82,7 +84,7 @@ impl FormerDisks {
         displaced.is_some_and(|(incarnation, disk)| disk.may_resume && *incarnation < present)
     }
 
-    /// Of those that may have copies or keys.
+    /// When the node last left a disk that may have copies or keys.
     pub(super) fn last_left(&self) -> Option<Revision> {
         self.disks.values().filter(|disk| !disk.left_empty).map(|disk| disk.left).max()
     }
@@ -104,7 +106,7 @@ impl FormerDisks {
         mark.trusted && disk.is_some_and(|disk| disk.may_resume && mark.counter >= disk.counter)
     }
 
-    /// A control that is lost had put `later` in the place of `present`.
+    /// Notes that a lost control had given the node the incarnation `later` in place of `present`.
     pub(super) fn take_up(&mut self, present: Incarnation, later: Incarnation) {
         self.highest = self.highest.max(present);
         self.disks.remove(&later);
@@ -193,7 +195,8 @@ impl Members {
         view.condition(id).folder_wait == Some(FolderWait::Waiting)
     }
 
-    /// An operator who takes back a drain or an eviction has said nothing of the folder.
+    /// Lets the node go on without its missing folder. A `node resume` that takes back a drain or
+    /// an eviction does not do that, since the operator has said nothing of the folder.
     pub(super) fn give_up_folder(&mut self, cx: &mut Context, actor: &str, id: NodeId) {
         let departure = self.records[&id].departure.as_ref();
         if self.waits_for_folder(cx.view, id)
@@ -205,8 +208,9 @@ impl Members {
         }
     }
 
-    /// The node keeps its incarnation, as its Raft replica has forgotten nothing. If the former
-    /// folder comes back, the record stays for the one that stood in for it.
+    /// A key node runs with another folder of keys, so certificates list the former one. The node
+    /// keeps its incarnation, as its Raft replica has forgotten nothing. If the former folder comes
+    /// back, the entry stays, for the folder that stood in for it.
     pub(in crate::state) fn note_other_keys_folder(
         &mut self,
         cx: &mut Context,
@@ -261,7 +265,8 @@ impl Members {
         view.is_storage(id) && (is_erased || self.has_emptied_disk(view, recovery, id))
     }
 
-    /// A key was destroyed without its walk, and the start that has ended may be from before that.
+    /// Whether a key was destroyed without this disk's walk, and the node has not started since.
+    /// Only a start removes the copies under that key.
     pub(in crate::state) fn may_have_destroyed_copies(
         &self,
         view: &ClusterView,
@@ -315,7 +320,8 @@ impl Members {
             }
             former.came_with = disk.filter(|_| is_exact).map(|it| (it.incarnation, it.counter));
             record.refilling_since = cx.clock.uptime();
-            // A mount point is empty, or as it was left. An old copy or a damaged disk is neither.
+            // The node may have started without its disk mounted if the folder is empty, or
+            // unchanged since it last ran there.
             let may_stand_in = notes_time && (disk.is_none() || resumed.is_some());
             record.former_disks.stand_in_since = may_stand_in.then_some(cx.clock.uptime());
         } else {
@@ -329,7 +335,7 @@ impl Members {
         // A disk is ahead of control only after a restore. Its Raft replicas are then still good.
         let is_ahead = on_disk > highest && disk.is_some_and(|mark| mark.trusted);
         if is_ahead {
-            // It is no stand-in: the control that was lost had given up the disks before it.
+            // This disk is no stand-in, since the lost control had given up the disks before it.
             record.former_disks.forbid_resuming();
         }
         node.incarnation =
@@ -365,7 +371,8 @@ impl Members {
     }
 }
 
-/// At each start, and at each renewal, which a node sends only once its folders are in order.
+/// Notes whether the node waits for a missing folder. A start may begin that wait. A renewal ends
+/// it, since a node renews only once its folders are in order.
 pub(in crate::state) fn note_folder_wait(cx: &mut Context, id: NodeId, waits: bool) {
     if cx.view.format >= FormatVersion::V5 {
         let wait = waits.then_some(FolderWait::Waiting).filter(|_| !cx.view.is_evicted(id));

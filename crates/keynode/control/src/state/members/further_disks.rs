@@ -11,8 +11,9 @@ use crate::state::context::Context;
 use crate::state::invalid;
 
 impl Members {
-    /// Only a start shows that the disk is still in its node's config. It then rejoins by itself, as
-    /// any evicted disk does that no operator keeps out.
+    /// Keeps a resumed disk evicted until it starts, since only a start shows that it is still in
+    /// its node's config. It then rejoins by itself, as any evicted disk does that no operator
+    /// keeps out.
     pub(in crate::state) fn await_start_to_rejoin(&mut self, cx: &mut Context, id: NodeId) {
         if cx.view.format >= FormatVersion::V6 && !cx.view.is_evicted(id) {
             cx.view.nodes[&id].membership = Membership::Evicted;
@@ -22,7 +23,8 @@ impl Members {
         }
     }
 
-    /// A node's certificate speaks for any disk of it. So one that was sent away must not come back as a new disk.
+    /// Refuses a further disk that does not belong to its node. A node's certificate speaks for all
+    /// its disks, so a node that was sent away gets no new disk.
     pub(in crate::state) fn check_further_disk(
         &self,
         view: &ClusterView,
@@ -68,7 +70,8 @@ impl Members {
         }
     }
 
-    /// Addenda and attestations have a certificate's digest, so it keeps the names of its time.
+    /// The name that the node had when certificate `serial` was made. Addenda and attestations have
+    /// the certificate's digest, so its names must not change.
     pub fn name_in_certificate(&self, view: &ClusterView, id: NodeId, serial: u64) -> String {
         let Some(node) = view.nodes.get(&id) else { return id.to_string() };
         let is_earlier = self.records[&id].renamed_after >= Some(serial);
@@ -76,7 +79,7 @@ impl Members {
     }
 }
 
-/// A node's disks are in one place, even those that are down.
+/// Gives all disks of the node the address and the zone of this one, even those that are down.
 pub(super) fn take_disks_along(view: &mut ClusterView, id: NodeId) {
     let Node { address, zone, .. } = view.nodes[&id].clone();
     for disk in Vec::from_iter(view.disks_of(id.node())) {

@@ -21,7 +21,7 @@ impl Members {
         self.records[&id].unfit_since.map_or(Duration::ZERO, |since| clock.uptime() - since)
     }
 
-    /// A node becomes sick or well by this with its next renewal, as it does by its own word.
+    /// Marks the nodes that limp. A mark makes its node sick or well at the node's next renewal.
     pub(in crate::state) fn set_limping(
         &mut self,
         cx: &mut Context,
@@ -68,7 +68,8 @@ impl Members {
         id: NodeId,
     ) {
         let leaving = self.records[&id].departure.as_ref();
-        // An operator resumes a node that is gone, so that a restore goes on without it.
+        // An operator may resume a node that is gone, so that a restore goes on without it. Its
+        // disk is still empty then.
         let stays_empty = leaving.is_some() || !recovery.has_started_since_restore(cx.view, id);
         let barred = leaving.is_some_and(|leaving| leaving.reason == Reason::Evict);
         let draining = leaving.is_some_and(|leaving| leaving.reason == Reason::Drain)
@@ -139,13 +140,15 @@ impl Members {
         id: NodeId,
         standing: Standing,
     ) -> Option<Standing> {
-        // A node sends its place from format 7 on, and is then refused where it used to be marked.
+        // From format 7 a node sends its place, and control refuses a start on a bare mount point.
+        // Only older nodes are marked as unmounted instead.
         if standing.place.is_none() || cx.view.condition(id).is_unmounted() {
             self.note_segments_depth(cx, id, standing.segments_depth);
         }
         note_place(cx, id, standing.place);
         let record = &mut self.records[&id];
-        // Groups move with each change, so the small ones of a shared file system do not count.
+        // Each change of capacity moves groups, so control ignores the small ones that a shared
+        // file system causes.
         if standing.capacity_bytes.abs_diff(record.capacity_bytes) > record.capacity_bytes / 10
             && standing.capacity_bytes > 0
         {

@@ -37,8 +37,9 @@ impl Members {
         }
     }
 
-    /// The network may deliver a renewal after its lease, when the node has missed writes. A node uses
-    /// its next lease only with a later view, so what it compared under an earlier one has lapsed.
+    /// Whether the renewal was sent before the node's lease last ran out. The network may deliver
+    /// it late, when the node has missed writes, so its word on compared copies does not count. A
+    /// node uses its next lease only with a later view.
     fn is_outdated_renewal(
         &mut self,
         view: &ClusterView,
@@ -52,7 +53,8 @@ impl Members {
         if !view.is_up(id) {
             self.records[&id].lapsed_at = view.revision;
         }
-        // A new leader may get it before it has committed the lease's end.
+        // A new leader may get the renewal before it has committed the lease's end, so its age
+        // counts too.
         let age = renewal.least_time.zip(clock.least_time(view)).map(|(sent, now)| now.since(sent));
         renewal.fenced < self.records[&id].lapsed_at || age > Some(view.longest_silence())
     }
@@ -131,8 +133,8 @@ impl Members {
             return false;
         }
         let record = &mut self.records[&id];
-        // Nobody waits for a renewal that was overtaken. So a sender that does was rolled back
-        // together with its memory, and must start again (rule 11).
+        // A running node waits for no renewal that a later one has overtaken. So one that sends a
+        // lower counter was rolled back together with its memory, and must start again (rule 11).
         if record.closed || renewal.counter < record.counter {
             return false;
         }
@@ -148,7 +150,8 @@ impl Members {
             standing.groups_uncompared = standing.groups_uncompared.max(1);
         }
         note_folder_wait(cx, id, false);
-        // Such a report comes from another cluster's roster, and would vouch for every destruction.
+        // A report of a revision that control has not reached comes from another cluster's files,
+        // and would vouch for every destruction.
         let (latest, checks) = (cx.view.revision, cx.view.format >= FormatVersion::V5);
         let record = &mut self.records[&id];
         match renewal.keys.take().filter(|report| !checks || report.revision() <= latest) {

@@ -76,7 +76,7 @@ impl Members {
 /// What control knows of a node beyond the view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
-    /// The highest that the present incarnation has sent.
+    /// The highest counter that the present incarnation has sent.
     pub counter: DiskCounter,
     /// Counts granted renewals, so that an expiry names the lease that it saw run out.
     pub renewals: u64,
@@ -94,8 +94,8 @@ pub struct NodeRecord {
     /// The start and generation of each range that had a voter here when this incarnation began.
     /// Only in version 1, whose ranges do not name their voters' disks.
     pub(super) ranges_to_mend: Vec<(Position, u64)>,
-    /// An operator sent it away. Whoever holds its certificate can claim to have erased its disk,
-    /// so that alone does not make it a member again.
+    /// An operator sent the node away. Whoever holds its certificate can claim to have erased its
+    /// disk, so an erasure alone does not make it a member again.
     pub stays_out: bool,
     /// The start that last told a restored control which keys its disk knows.
     #[serde(default, with = "keyfall_types::since_v2")]
@@ -105,10 +105,11 @@ pub struct NodeRecord {
     /// Every group that its disk may have copies of, though it is no member. `None` if that is not known.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub(super) former_groups: Option<BTreeSet<GroupId>>,
-    /// From the last renewal, while that lease lasts.
+    /// What the node said of itself in its last renewal, while that lease lasts.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub standing: Option<Standing>,
-    /// By control's uptime, like the next.
+    /// Since when the node has been down or sick. This and `refilling_since` are in control's
+    /// uptime.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub(super) unfit_since: Option<Duration>,
     #[serde(default, with = "keyfall_types::since_v2")]
@@ -133,10 +134,10 @@ pub struct NodeRecord {
     /// The last revision at which a renewal found it down.
     #[serde(default, with = "keyfall_types::since_v5")]
     lapsed_at: Revision,
-    /// As in its latest renewal.
+    /// The latest view that the node has stored, by its last renewal.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub stored_view: Revision,
-    /// Of its latest eviction.
+    /// The revision of its latest eviction.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) evicted_at: Revision,
     /// That eviction ended a drain, so the operator has not said that the node is not to be trusted.
@@ -145,7 +146,8 @@ pub struct NodeRecord {
     /// Its first start, and when that was.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) joined: Option<(Start, Timestamp)>,
-    /// The serial of the last certificate before the node got further disks, and this one a new name.
+    /// The serial of the last certificate before the node got further disks, which gave this disk a
+    /// new name.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) renamed_after: Option<u64>,
     #[serde(default, with = "keyfall_types::since_v6")]
@@ -167,7 +169,8 @@ pub struct NodeRecord {
 }
 
 impl Members {
-    /// An evicted node does not hold the format back. It must start again, which checks its release.
+    /// Ends the start of each evicted node that is not among `readers`. Such a node does not hold
+    /// the format back, and control checks its release when it starts again.
     pub(super) fn close_starts_except(
         &mut self,
         view: &ClusterView,

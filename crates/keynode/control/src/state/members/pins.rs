@@ -42,7 +42,8 @@ impl Members {
         Err(refuse_token("was already used on another host, or has expired".into()))
     }
 
-    /// Call this once the host has been checked, and its token noted.
+    /// Pins the node to the key of its present host. Call this once the host has been checked, and
+    /// its token noted.
     pub(super) fn pin(
         &mut self,
         cx: &mut Context,
@@ -82,7 +83,8 @@ impl Members {
         }
     }
 
-    /// For a node that runs. Only a start, which is refused while the node runs, moves it to another host.
+    /// Pins a running node to its host's key. This never moves a node to another host: only a start
+    /// does.
     pub(in crate::state) fn pin_running(
         &mut self,
         cx: &mut Context,
@@ -102,8 +104,8 @@ impl Members {
         Ok(())
     }
 
-    /// From a view that is newer than the backup, so that a host which the node has left stays out.
-    /// A pin only narrows which holder of the node's certificate is believed, so it grants nothing.
+    /// Takes the node's pin from a later view, so that a host which the node has left stays out. A
+    /// pin only narrows which holder of the node's certificate is believed, so it grants nothing.
     pub(in crate::state) fn take_pin(
         &mut self,
         view: &mut ClusterView,
@@ -136,7 +138,8 @@ impl Members {
         })
     }
 
-    /// After a restore.
+    /// Marks every pin as possibly outdated after a restore, since nodes may have moved since the
+    /// backup.
     pub(super) fn outdate_pins(&mut self, cx: &mut Context) {
         if cx.view.format >= FormatVersion::V6 {
             cx.view.pins = self.pins_if_restored(cx.view, cx.clock.now()).collect();

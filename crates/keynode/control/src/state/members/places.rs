@@ -18,16 +18,17 @@ use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{Clock, Placement, Recovery};
 
-/// Outlasts the gaps of a rolling restart. After that, control takes the earlier disk for lost.
+/// How long control misses a disk that a node has left behind. That outlasts the gaps of a rolling
+/// restart. After it, control takes the disk for lost.
 const EARLIER_DISK_MISSED_FOR: Duration = Duration::from_hours(24);
 
 /// Why control keeps a node from starting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Misplaced {
-    /// What it wrote there would be hidden once the mount is mended.
+    /// What the node wrote there would be hidden once the mount is mended.
     BareMountPoint,
-    /// This node shares a group or a range with it, and has just come with an empty disk too. One
-    /// mistake may have hidden both their disks.
+    /// The named node shares a group or a range with this one, and has just come with an empty disk
+    /// too. One mistake may have hidden both their disks.
     SecondEmptyDisk(NodeId),
 }
 
@@ -76,8 +77,8 @@ impl Members {
         first.flatten().map(Misplaced::SecondEmptyDisk)
     }
 
-    /// An operator's order, which lets the node start where it was last refused. An operator who
-    /// takes back a drain or an eviction has said nothing of that.
+    /// By an operator's order, lets the node start where it was last refused. A `node resume` that
+    /// takes back a drain or an eviction does not do that.
     pub(super) fn accept_place(&mut self, cx: &mut Context, actor: &str, id: NodeId) {
         let record = &mut self.records[&id];
         if record.stays_out
@@ -143,7 +144,8 @@ impl Members {
     }
 }
 
-/// At each renewal. Format 6 let a node run on a bare mount point, which is not its place.
+/// Notes the node's place at each renewal. Format 6 let a node run on a bare mount point, which
+/// does not count as its place.
 pub(super) fn note_place(cx: &mut Context, id: NodeId, place: Option<Place>) {
     if place.is_some() && !cx.view.condition(id).is_unmounted() {
         cx.change_condition(id, |condition| condition.place = place);

@@ -34,7 +34,8 @@ impl Members {
             && former.awaits_one_before(view.nodes[&node].incarnation)
     }
 
-    /// Whether an evicted storage node was drained, and whether certificates must list its disk.
+    /// Takes from a later view whether an evicted storage node was drained, and whether
+    /// certificates must list its disk.
     pub(in crate::state) fn take_exit(
         &mut self,
         cx: &mut Context,
@@ -48,7 +49,8 @@ impl Members {
             let (was_erased, record) =
                 (self.has_erased_copies(cx.view, id), &mut self.records[&id]);
             if later.format < FormatVersion::V6 {
-                // That mark outlasts a start on an earlier disk, of which the backup may know.
+                // `has_erased_all` outlasts a start on an earlier disk, of which the backup may
+                // know. So only a new mark counts.
                 record.unerased_since.take_if(|_| theirs.has_erased_all && !had_erased_all);
             } else if theirs.has_erased_copies {
                 record.unerased_since = None;
@@ -63,7 +65,8 @@ impl Members {
         self.publish_exit(cx, id);
     }
 
-    /// Its disk and its departure are left to the steps that keep control's records with them.
+    /// Takes the node's entry and its pin from a later view. Its incarnation, its start and its
+    /// membership stay, since other steps change those together with the node's record.
     pub(in crate::state) fn take_node(
         &mut self,
         view: &mut ClusterView,
@@ -71,7 +74,8 @@ impl Members {
         id: NodeId,
         later: &ClusterView,
     ) {
-        // A voter that has registered since the restore has told control better.
+        // A voter that has registered since the restore has told control newer facts than the view
+        // has.
         if view.format >= FormatVersion::V5 && !recovery.has_started_since_restore(view, id) {
             let Node { incarnation, start, membership, .. } = view.nodes[&id];
             view.nodes[&id] = Node { incarnation, start, membership, ..later.nodes[&id].lasting() };
@@ -79,7 +83,8 @@ impl Members {
         }
     }
 
-    /// It may hold keys or copies, so proofs wait for it and certificates name it.
+    /// Adds a node that only a later view has. It may hold keys or copies, so proofs wait for it
+    /// and certificates name it.
     pub(in crate::state) fn add_later_node(
         &mut self,
         view: &mut ClusterView,
@@ -128,7 +133,8 @@ impl Members {
             }
         }
         (mine.incarnation, mine.zone) = (theirs.incarnation, theirs.zone.clone());
-        // Only whether it has ever started still counts.
+        // A lost control's start numbers mean nothing here, except that the node has started at
+        // all.
         mine.start = mine.start.max(theirs.start.min(Start(1)));
     }
 
@@ -144,7 +150,8 @@ impl Members {
         }
     }
 
-    /// The view does not say which disk it was, so it stays outstanding even if it comes back.
+    /// Notes the disks that nodes have left by a later view. The view does not say which disk it
+    /// was, so certificates list it even if it comes back.
     pub(in crate::state) fn take_former_disks(&mut self, cx: &mut Context, later: &ClusterView) {
         for &id in self.records.clone().keys() {
             let theirs = later.condition(id).left_disk_at.min(Some(cx.view.next_revision()));
@@ -174,7 +181,7 @@ impl Members {
             }
             (node.up, record.closed, record.stopped_cleanly) = (false, true, false);
             (record.standing, record.unfit_since) = (None, None);
-            // Groups may have moved to it since.
+            // Groups may have moved to this node since the backup.
             record.former_groups = None;
             self.publish_former_disks(cx, id);
         }

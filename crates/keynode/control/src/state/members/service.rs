@@ -98,7 +98,7 @@ impl Members {
         let (mut start, mut ended) =
             (node.start, record.interrupted_at.max(record.service.lease_ended_at));
         if !recovery.has_started_since_restore(view, id) {
-            // It may have started and served until control was restored.
+            // The node may have started and served until control was restored.
             ended = ended.max(
                 recovery.restored_at(clock).max(recovery.date_of_era(clock)).unwrap_or_default(),
             );

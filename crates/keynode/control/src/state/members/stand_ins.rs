@@ -14,8 +14,8 @@ use crate::state::{Clock, Placement};
 const EARLIER_DISK_AWAITED: Duration = Duration::from_mins(10);
 
 impl Members {
-    /// Whether the present disk may not become a witness of `group` yet. Only beside a majority can it
-    /// give way, at any time, to the disk that it stands in for.
+    /// Whether the present disk may not become a witness of `group` yet. It may only stand in for a
+    /// missed mount, and can give way to the real disk only if the other witnesses are a majority.
     pub(in crate::state) fn must_not_join(
         &self,
         view: &ClusterView,
@@ -26,7 +26,8 @@ impl Members {
     ) -> bool {
         let ranges_wait = || {
             is_new_to_ranges(view, placement, id)
-                // Or an operator has had the group go on with new disks.
+                // If another witness is new too, an operator has had the group go on with new
+                // disks.
                 && !group.witnesses().any(|witness| is_new_to_ranges(view, placement, witness))
         };
         view.format >= FormatVersion::V4
@@ -50,9 +51,10 @@ impl Members {
             })
     }
 
-    /// A disk that replaces another is mounted where that was. One whose segments lie deeper is
-    /// what the mount used to hide, and will be hidden again once that is mended. That holds after an
-    /// eviction or a restore too, though the hidden disk can then not resume.
+    /// Marks the node as unmounted if its segments lie deeper in their file system than its last
+    /// disk's did. A replacement is mounted at the same place, so a deeper folder is the one that
+    /// the mount used to hide, and will be hidden again. That holds after an eviction or a restore
+    /// too, though the hidden disk can then not resume.
     pub(super) fn note_segments_depth(&mut self, cx: &mut Context, id: NodeId, depth: Option<u32>) {
         if cx.view.format < FormatVersion::V6 {
             return;
@@ -82,8 +84,8 @@ impl Members {
         }
     }
 
-    /// Ranges stop when many nodes miss their only mount. They see no further disk, so on a node
-    /// with several, or with no range, their going on shows nothing.
+    /// Whether a timer holds this disk back. Usually the ranges do, since they stop when many nodes
+    /// miss their only mount. That shows nothing for a node with several disks, or with no range.
     fn waits_by_time(
         &self,
         view: &ClusterView,
@@ -96,8 +98,9 @@ impl Members {
             && (view.disks_of(id.node()).count() > 1 || placement.directory().ranges_on(id) == 0)
     }
 
-    /// An operator's order, which takes a bare mount point for the node's disk. Otherwise it counts
-    /// only if a group waits. In a group with too few witnesses it says that the other disks are lost.
+    /// By an operator's order, takes a bare mount point for the node's disk. If a group waits for
+    /// the node's earlier disk, that disk is given up. If the group has too few witnesses, no other
+    /// member's earlier disk is waited for either.
     pub(super) fn give_up_earlier_disk(
         &mut self,
         cx: &mut Context,
@@ -119,7 +122,8 @@ impl Members {
     }
 }
 
-/// Whether it has changed its disk, and none of its ranges has reported a voter on the present one.
+/// Whether the node has changed its disk, and none of its ranges has reported a voter on the
+/// present one.
 fn is_new_to_ranges(view: &ClusterView, placement: &Placement, id: NodeId) -> bool {
     let present = view.nodes[&id].incarnation;
     let names_it = |range: &RangeDescriptor| {

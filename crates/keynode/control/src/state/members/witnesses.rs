@@ -12,7 +12,7 @@ use keyfall_types::{NodeId, Revision};
 use super::{Members, NodeRecord};
 
 impl Members {
-    /// With their records, oldest first.
+    /// The storage nodes that voters would ask, with their records, oldest first.
     fn witnesses(&self, view: &ClusterView) -> Vec<(NodeId, &NodeRecord)> {
         let ids = keyfall_member::witnesses(view).into_iter();
         let mut witnesses = Vec::from_iter(ids.map(|id| (id, &self.records[&id])));
@@ -31,8 +31,8 @@ impl Members {
         witnesses.is_empty() || knowing.any(|(_, it)| is_known_to_all_older(it))
     }
 
-    /// Empty once any majority of the storage nodes that a log of any age names has one that has stored
-    /// `revision`. Until then, the nodes that lack it.
+    /// The nodes to start before `trust_syncs` is surely off. Empty once each majority of the
+    /// storage nodes that a log of any age names has a node that has stored `revision`.
     pub fn nodes_that_could_confirm_trust(
         &self,
         view: &ClusterView,

@@ -18,7 +18,7 @@ use crate::state::{
     Command, DeletionStep, KeyCommand, Keys, TenantRecord, VersionRecord, access, invalid,
 };
 
-/// Far more than operators give while a connection can stay stuck.
+/// Control remembers far more orders than operators give while a connection can stay stuck.
 const REMEMBERED: usize = 4096;
 const REMEMBERED_PER_TENANT: usize = 64;
 
@@ -30,7 +30,7 @@ pub(in crate::state) struct Obeyed(Vector<OrderDigest>);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::state) struct KeysUsed(Vector<(u64, u64)>);
 
-/// Covers what was ordered too, since one order may take several commands.
+/// A hash of an order together with what it ordered, since one order may take several commands.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct OrderDigest([u8; 16]);
 
@@ -62,7 +62,7 @@ impl OrderDigest {
                 let when = Destruction::At(wait.until);
                 to_marked(&Command::Destroy { order, tenant: *tenant, versions, when })
             }
-            // A repeated beginning must count, since its run goes on to write keys.
+            // Each repeat of a backup's beginning must apply, since its run goes on to write keys.
             Command::Keys(KeyCommand::Backup(RecordBackup { order, place, step }))
                 if format >= FormatVersion::V4 && *step != BackupStep::Begin =>
             {

@@ -20,9 +20,9 @@ pub(super) use self::format_4::{KeysUsed, Obeyed};
 use super::stored::Stored;
 use super::{CLUSTER_ACTOR, Command, KeyCommand, Keys, Outcome, invalid};
 
-/// The table then takes about 4 MB.
+/// With so many orders, the table takes about 4 MB.
 pub const ORDERS_KEPT: usize = 1 << 16;
-/// A refusal may quote whatever a caller sent.
+/// A refusal is cut to this length, since it may quote whatever a caller sent.
 const REFUSAL_BYTES_KEPT: usize = 512;
 pub(super) const KEY_REUSED: &str = "that Idempotency-Key was used for another request; nothing was \
     done, so send this one with a new key";
@@ -75,18 +75,19 @@ impl Orders {
 struct OrderRecord {
     id: u64,
     key: Option<u64>,
-    /// It means the tenants that had been made by this revision, under the names that they had then.
+    /// The order means the tenants that had been made by this revision, under the names that they
+    /// had then.
     revision: Revision,
     subject: Subject,
     /// Its parts below this one are carried out.
     next_part: u32,
-    /// Why its latest part was not.
+    /// Why its latest part was refused.
     refusal: Option<Refusal>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Refusal {
-    /// It was not safe yet. A repeat is judged again, unless a later order has overtaken it.
+    /// The order was not safe yet. A repeat is judged again, unless a later order has overtaken it.
     Blocked,
     Invalid(String),
     NotFound(String),
@@ -168,7 +169,7 @@ fn shortened(why: &str) -> String {
 /// The order that `command` is logged under, if it must apply only once.
 pub(super) fn numbered(command: &Command) -> Option<&Order> {
     match command {
-        // A repeated beginning must count, since its run goes on to write keys.
+        // Each repeat of a backup's beginning must apply, since its run goes on to write keys.
         Command::Keys(KeyCommand::Backup(RecordBackup { order, step, .. })) => {
             (*step != BackupStep::Begin).then_some(order)
         }
@@ -248,7 +249,8 @@ impl Orders {
         }
     }
 
-    /// Then a repeat of the order need not replace it again.
+    /// Whether the cluster has made a key of its own since the order was first logged. A repeat of
+    /// the order then need not replace the credential key again.
     pub fn has_new_credential_key_since(&self, keys: &Keys, order: &Order) -> bool {
         self.table.get(order).is_some_and(|(_, record)| keys.newest_cluster_key() > record.revision)
     }

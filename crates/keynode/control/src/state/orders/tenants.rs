@@ -45,7 +45,8 @@ impl Orders {
         order: &Order,
         name: &str,
     ) -> ControlResult<TenantId> {
-        // The key node saw that this is the name of the token's tenant, but it may have passed since.
+        // The key node saw that this is the name of the token's own tenant. The name may have
+        // passed to another since.
         if let Some(own) = order.grant().tenant.filter(|own| keys.tenants().contains_key(own)) {
             return Ok(own);
         }

@@ -49,7 +49,8 @@ impl Directory {
                 .all(|old| old.generation <= range.generation && old != range)
     }
 
-    /// Joins what `range` and the entry for the same replicas know of their disks.
+    /// Returns `range` with the voters' incarnations that only the stored entry for the same
+    /// replicas knows.
     fn completed(&self, range: RangeDescriptor) -> RangeDescriptor {
         let old = self.by_start.get(&range.span.start).filter(|old| {
             (old.id, &old.span, &old.voters) == (range.id, &range.span, &range.voters)
@@ -73,7 +74,8 @@ impl Directory {
         self.insert_beside(range, &[]);
     }
 
-    /// What is left of the entries in `lost` goes on naming their disks, so that it still shows as lost.
+    /// Inserts `range`. Where it covers only part of an entry in `lost`, the rest keeps its voters'
+    /// incarnations, so that it still shows as lost.
     pub(super) fn insert_beside(&mut self, range: RangeDescriptor, lost: &[RangeDescriptor]) {
         let range = self.completed(range);
         if !self.is_news(&range) {

@@ -8,7 +8,8 @@ use keyfall_types::{FormatVersion, GroupId, NodeId};
 use crate::state::Members;
 use crate::state::context::Context;
 
-/// Call this as a move starts.
+/// Notes that a node which is down should get this group back. Call this as the group's move
+/// starts.
 pub(super) fn expect_return(
     cx: &mut Context,
     members: &Members,
@@ -23,12 +24,13 @@ pub(super) fn expect_return(
     }
 }
 
-/// The node has the group again, or has it still.
+/// Forgets that the group is due back, since the node has it again or never lost it.
 pub(in crate::state) fn end_return(cx: &mut Context, node: NodeId, id: GroupId) {
     cx.change_condition(node, |condition| _ = condition.groups_due_back.remove(&id));
 }
 
-/// The node has lost those copies, needs their space, or is not to hold groups again.
+/// Forgets all groups that are due back to the node. It has lost those copies, needs their space,
+/// or is not to hold groups again.
 pub(in crate::state) fn give_up_returns(cx: &mut Context, node: NodeId) {
     cx.change_condition(node, |condition| condition.groups_due_back.clear());
 }

@@ -13,7 +13,7 @@ use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{Clock, Members};
 
-/// That of an empty directory.
+/// The incarnation that stands for an empty directory.
 const NO_DISK: Incarnation = Incarnation(0);
 
 /// The recall as it will be once the latest answers have been counted.
@@ -39,7 +39,8 @@ impl Recovery {
         view.key_voters().filter(|id| view.awaits_disks() && members[id].stays_out)
     }
 
-    /// A node that an operator sent away has no say, unless no other is left to ask.
+    /// Whether control takes this node's memory. It takes none from a node that an operator sent
+    /// away, unless no other is left to ask.
     pub(in crate::state) fn is_believed(
         &self,
         view: &ClusterView,
@@ -53,7 +54,8 @@ impl Recovery {
 
     /// Only voters start under a view that may be outdated.
     pub(in crate::state) fn lets_start(&self, kind: NodeKind) -> bool {
-        // The operator must see a learner to confirm it. No key has been made that it never had.
+        // A learner starts so that the operator sees it and can confirm it. That shows it no key
+        // which it never had, since none has been made.
         let is_to_be_listed = kind == NodeKind::KeyLearner && self.awaits_confirmation();
         kind == NodeKind::KeyVoter || !self.is_gathering() || is_to_be_listed
     }
@@ -134,7 +136,8 @@ impl Recovery {
         let is_wanted = match request.disk {
             // Only the first disk with the newest view is read, and its evictions of key nodes need a voter.
             _ if recall.is_gathering && !self.has_a_started_voter(view) => false,
-            // The next view may show that it is a member again.
+            // A node that was sent away is asked later, since the next view may show that it is a
+            // member again.
             _ if recall.is_gathering => self.is_believed(view, members, node),
             Some(mark) => mark.era != self.least_start,
             None => recall.awaited.contains_key(&node),
@@ -196,7 +199,8 @@ impl Recovery {
             let answer = |id: &NodeId| recall.answers.get(id).map(|(_, disk)| *disk);
             recall.awaited = disks.filter(|(id, disk)| answer(id) < Some(*disk)).collect();
             let all_answered = recall.awaited.keys().all(|id| answer(id).is_some());
-            // Empty directories alone may well be disks that are not mounted.
+            // Answers from empty directories alone are not enough, since those may be disks that
+            // are not mounted.
             let has_heard_a_disk = recall.answers.values().any(|(_, disk)| *disk != NO_DISK);
             // Once a node has started, it may write under an unverified key.
             let is_enough = has_heard_a_disk && recall.unverified_keys.is_empty()

@@ -82,8 +82,9 @@ impl Recovery {
         clock.set_back(gain);
     }
 
-    /// A restore in format 4 did not note where it took the clock up. That was no later than now, so a
-    /// disk of an era that it did not hear sets the clock back by at least what was gained.
+    /// Notes where a restore in format 4 took up the steady clock, which that format did not
+    /// record. It was no later than now. So a disk of an era that the restore did not hear sets the
+    /// clock back by at least what was gained.
     pub(in crate::state) fn note_resumption_of_format_4(&mut self, cx: &mut Context) {
         let is_unnoted = cx.view.restoration.resumptions.is_empty() && !self.is_gathering();
         if let Some(from) = self.recall.as_ref().map(|it| it.clock_era).filter(|_| is_unnoted) {

@@ -21,7 +21,8 @@ use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{CLUSTER_ACTOR, Clock, Members};
 
-/// No date gives a revision or an era as high. A node that claims one must not use the numbers up.
+/// No date gives a revision or an era as high as this. Control ignores a node that claims one,
+/// which would use the numbers up.
 pub(super) const HIGHEST_BELIEVED: u64 = 1 << 52;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +30,10 @@ pub struct LostEnd {
     /// The revisions between these two were skipped.
     last: Revision,
     next: Revision,
-    /// So were those between each of these pairs, as its recall began and ended.
+    /// The revisions between each of these pairs were skipped too, as the recall of this end began
+    /// and ended.
     jumps: Vec<(Revision, Revision)>,
-    /// As of `last`. A skipped view can have withdrawn no later ones.
+    /// What control had at `last`. A skipped view can have withdrawn only these credentials.
     baseline: Baseline,
     /// Control has made changes since, which a skipped view must not replace.
     is_built_on: bool,
@@ -99,7 +101,8 @@ impl Recovery {
         self.lost_ends.iter().find(|end| stored < Some(end.next))
     }
 
-    /// While control gathers, it is about to jump past every view.
+    /// Whether `revision` is later than control's own after a gap in its log, which proves a loss.
+    /// That does not hold while control gathers, since it is about to jump past every view.
     pub(in crate::state) fn is_ahead(&self, view: &ClusterView, revision: Revision) -> bool {
         let has_had_gap = !self.lost_ends.is_empty() || self.recalls_lost_end();
         has_had_gap
@@ -142,8 +145,9 @@ impl Recovery {
         self.unheard_since_gap(view, members).any(|id| view.is_up(id))
     }
 
-    /// A tenant's next key must not take the number of a forgotten one, nor a revocation leave that out.
-    /// Any node may be the only one that was up to store it, so each is heard or given up first.
+    /// Refuses new key versions until each storage node is heard or given up. Any one may be the
+    /// only node that stored a forgotten version. A new key must not take that number, nor a
+    /// revocation leave it out.
     pub fn check_key_numbers(&self, view: &ClusterView, members: &Members) -> ControlResult<()> {
         let blockers = Vec::from_iter(self.unheard_since_gap(view, members, ).map(|id| {
             let name = &view.nodes[&id].name;
@@ -176,7 +180,8 @@ impl Recovery {
         }
     }
 
-    /// No revision that a recall has jumped over is control's own.
+    /// Notes the revisions that the recall has just jumped over, since none of them is control's
+    /// own.
     pub(super) fn note_jump_from(&mut self, before: Revision) {
         let jump = (before, Revision(self.least_start.0));
         self.recall_mut().lost_ends.last_mut().into_iter().for_each(|end| end.jumps.push(jump));
@@ -212,8 +217,8 @@ impl Recovery {
         time: Timestamp,
     ) {
         let last = view.revision;
-        // The lost part may have such a jump too, which the date puts below this one.
-        // Where revisions are ahead of the date, it still keeps the two apart.
+        // The lost part may have such a jump too. Jumping to the date puts this one above it. Where
+        // revisions are ahead of the date, the date's last digits still keep the two apart.
         let from = if last.0 > time.0 { last.0 + time.0 % UNSTORED_REVISIONS } else { time.0 };
         let next = Revision(from + UNSTORED_REVISIONS);
         self.lost_ends.push(LostEnd {
@@ -241,8 +246,8 @@ impl Recovery {
         proofs.filter(|it| self.has_forgotten(*it) || self.is_ahead(view, *it)).max()
     }
 
-    /// A node has shown this revision. If only a lost part of the log can have made it, this audits the
-    /// loss. The caller then begins a recall, and passes the result to [`Self::recall_loss`].
+    /// Begins to read the disks, if a node has shown a revision that only a lost part of the log
+    /// can have made.
     pub(in crate::state) fn notice_loss(
         &mut self,
         cx: &mut Context,

@@ -96,9 +96,9 @@ pub struct Recall {
     /// Tells this control from every other of the cluster.
     id: u64,
     is_gathering: bool,
-    /// Of the backup. What a disk adds was made after it.
+    /// The backup's revision. Whatever a disk adds was made after it.
     pub(super) backup: Revision,
-    /// Of the backup, or of the newest view that a disk has had.
+    /// The revision of the newest view that a disk has had, or else the backup's.
     pub(super) newest: Revision,
     /// The nonce of the start that each node last answered in, and the disk that it had.
     answers: OrdMap<NodeId, (u64, Incarnation)>,
@@ -109,11 +109,12 @@ pub struct Recall {
     pub(super) undecided: OrdSet<(TenantId, KeyVersion)>,
     /// The credential key had been replaced up to this version.
     pub(super) credential_version: KeyVersion,
-    /// As of the end of the wait. No earlier view can have withdrawn later ones.
+    /// The access keys and admins as of the end of the wait. A disk that is heard later can
+    /// withdraw only these.
     pub(super) access_keys: OrdSet<String>,
     pub(super) admins: OrdMap<String, Option<String>>,
-    /// The backup has them from entries that may never have been committed, so another key may have
-    /// had that number. The first disk that knows the number decides.
+    /// The key versions that the backup has from entries which may never have been committed.
+    /// Another key may have had such a number, and the first disk that knows the number decides.
     pub(super) unverified_keys: OrdSet<(TenantId, KeyVersion)>,
     awaits_confirmation: bool,
     was_confirmed: bool,
@@ -134,7 +135,7 @@ pub struct Recall {
     /// The gaps in control's log that came before this recall, oldest first. None after a restore.
     #[serde(default, with = "keyfall_types::since_v5")]
     lost_ends: Vec<LostEnd>,
-    /// The latest that a disk has had. It may have noted that era, and stored no view of it.
+    /// The latest era that a disk has had. A disk may have noted an era, and stored no view of it.
     #[serde(default, with = "keyfall_types::since_v5")]
     latest_era: Start,
     /// Advice on each lost order that control has not taken back.
@@ -177,8 +178,9 @@ impl Recovery {
         view.format >= FormatVersion::V7 && !self.is_gathering() && !view.awaits_disks()
     }
 
-    /// Call it after [`Self::distrust_changes_since`]. The control that went on may have given that number to
-    /// another key, because this one had leaked. So a restore replaces it.
+    /// Has a restore replace a credential key that `committed` lacks. The control that went on may
+    /// have given its number to another key, because this one had leaked. Call this after
+    /// [`Self::distrust_changes_since`].
     pub fn distrust_credential_key_since(&mut self, view: &ClusterView, committed: &ClusterView) {
         let version = view.credential_version();
         if let Some(recall) =
@@ -211,7 +213,8 @@ impl Recovery {
         self.went_back_at.or(self.date_of_era(clock))
     }
 
-    /// An era is no lower than the date of its restore.
+    /// The latest date at which the present era can have begun, since its number is no lower than
+    /// that date.
     pub(super) fn date_of_era(&self, clock: &Clock) -> Option<Timestamp> {
         (self.least_start > Start(0)).then(|| Timestamp(self.least_start.0).min(clock.now()))
     }
@@ -220,8 +223,9 @@ impl Recovery {
         self.recall.as_ref().is_some_and(|recall| recall.is_gathering)
     }
 
-    /// For a backup from a log whose end may never have been committed. The control that went on may
-    /// have used those revisions for other orders, so a disk's view of such a revision counts as later.
+    /// Marks what came after `committed` as uncertain, in a backup from a log whose end may never
+    /// have been committed. The control that went on may have used those revisions for other
+    /// orders, so a disk's view of such a revision counts as later.
     pub fn distrust_changes_since(&mut self, view: &ClusterView, committed: &ClusterView) {
         if committed.revision >= view.revision || self.is_gathering() {
             return;
@@ -257,7 +261,7 @@ impl Recovery {
         view.nodes[&node].start > self.least_start
     }
 
-    /// All of the pieces, once this is the last.
+    /// Adds a piece. Returns the bytes of all pieces once this is the last.
     pub(super) fn assemble(&mut self, piece: BackupPiece) -> Option<Vec<u8>> {
         if piece.is_first {
             self.restoring.clear();
@@ -266,7 +270,8 @@ impl Recovery {
         piece.is_last.then(|| std::mem::take(&mut self.restoring))
     }
 
-    /// Until then it is not known which serials the lost control has used.
+    /// False while control gathers, since it does not know yet which serials the lost control has
+    /// used.
     pub fn may_issue_certificates(&self, view: &ClusterView) -> bool {
         !self.is_gathering() || view.format < FormatVersion::V6
     }
@@ -315,7 +320,7 @@ impl Recovery {
         last_serial: u64,
     ) {
         let earlier = self.recall.take().unwrap_or_default();
-        // Every disk is read now.
+        // This recall reads every disk, so it also covers the earlier gaps in the log.
         self.lost_ends.clear();
         let is_first = !view.awaits_disks() && earlier.answers.is_empty();
         self.recall = Some(Recall {

@@ -13,12 +13,14 @@ use super::Recovery;
 use crate::state::{Command, Members, invalid};
 
 impl Recovery {
-    /// Of a backup: whether a restore of it may find no later view.
+    /// Whether a restore of this state may find no later view on the disks, and so need an
+    /// operator's confirmation.
     pub fn may_need_confirmation(&self, view: &ClusterView) -> bool {
         view.format < FormatVersion::V4 || view.restoration.confirmer.is_some()
     }
 
-    /// Every disk has answered or was given up, and none had a view.
+    /// Whether control waits only for an operator. Every disk has answered or was given up, and
+    /// none had a view.
     pub fn awaits_confirmation(&self) -> bool {
         self.recall.as_ref().is_some_and(|recall| recall.awaits_confirmation)
     }
@@ -27,13 +29,14 @@ impl Recovery {
         self.recall.as_ref().is_some_and(|recall| recall.was_confirmed)
     }
 
-    /// The orders that only take a right away, and the one that ends the wait.
+    /// Whether control obeys this order while it waits for a confirmation. It obeys those that only
+    /// take a right away, and the one that ends the wait.
     pub(in crate::state) fn serves_confirmation(&self, command: &Command) -> bool {
         let is_needed = match command {
             Command::RevokeAccessKey { .. } => true,
             Command::ChangeNode { change, .. } => *change == NodeChange::Evict,
             Command::Administer(Administer { order, change }) => match change {
-                // No other token could confirm.
+                // The operator must keep their own token, since no other could confirm.
                 Administration::SetAdmin { name, token_hash: None } => *name != order.actor,
                 change => matches!(change, Administration::ConfirmAccessKeys(())),
             },
@@ -51,8 +54,9 @@ impl Recovery {
         self.awaits_confirmation().then(|| Blocker::new("restore-unconfirmed", advice))
     }
 
-    /// It joined after the backup, and was not there for the confirmation. So it may have been evicted.
-    /// The same goes for a node that an earlier restored control never listed.
+    /// Whether this node joined after the backup and was not there for the confirmation, so that it
+    /// may have been evicted. The same goes for a node that an earlier restored control never
+    /// listed.
     pub(in crate::state) fn missed_confirmation(
         &self,
         members: &Members,
@@ -98,7 +102,8 @@ impl Recovery {
         Ok(())
     }
 
-    /// Its disk was given up, and only the backup says that it has any group.
+    /// Whether the node may have left before the restore. An operator gave its disk up, and only
+    /// the backup says that it has any group.
     pub(in crate::state) fn may_have_retired(&self, view: &ClusterView, id: NodeId) -> bool {
         self.was_confirmed()
             && self.recall.as_ref().is_some_and(|recall| recall.given_up.contains(&id))

@@ -34,7 +34,7 @@ impl Recovery {
         live.copied().any(|version| self.is_key_unverified(view, (tenant, version)))
     }
 
-    /// The tenants that take no writes for this reason.
+    /// Advice for each tenant that takes no writes because its active key is unverified.
     pub fn unverified_active_keys(&self, view: &ClusterView) -> impl Iterator<Item = Blocker> {
         view.restoration.unverified_keys.iter().filter_map(|(id, version)| {
             let is_active = view.key_state(*id, *version) == Some(KeyState::Active);
@@ -55,7 +55,8 @@ impl Recovery {
     }
 }
 
-/// No data is under the other versions, unless a disk that was given up has it.
+/// Ends the doubt about the versions that no disk has named. No data is under them, unless a disk
+/// that was given up has it.
 pub(super) fn end_verification(view: &mut ClusterView, recall: &mut Recall) {
     let open = std::mem::take(&mut recall.unverified_keys);
     if !recall.given_up.is_empty() {
