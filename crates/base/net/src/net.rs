@@ -321,7 +321,7 @@ impl Net {
         {
             Some(Attachment { node, .. }) => {
                 let call = async {
-                    self.call_here(&*node.disk(to.disk().number)?, message, timeout).await
+                    self.call_here(&*node.disk(to.disk().number())?, message, timeout).await
                 };
                 call.await.inspect(|_| self.host.peers.answered(to))
             }
@@ -376,7 +376,7 @@ impl Net {
     ) -> Result<(FormatVersion, Payload), RpcError> {
         let kind = message.kind();
         let began = Instant::now();
-        let disks = Ends { from: self.me().disk().number, to: to.disk().number };
+        let disks = Ends { from: self.me().disk().number(), to: to.disk().number() };
         #[cfg_attr(not(feature = "memory"), expect(unused_mut))]
         let mut encode = |version: FormatVersion| {
             let left = timeout.saturating_sub(began.elapsed()).as_millis();

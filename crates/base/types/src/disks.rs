@@ -6,6 +6,8 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::NodeId;
 
 /// Decimal, so that people can read a member's id: 2000007 is disk 2 of node 7.
@@ -15,17 +17,13 @@ const MEMBER_IDS_PER_DISK_NUMBER: u32 = 1_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WholeNode(u32);
 
-/// One disk of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct DiskId {
-    pub node: WholeNode,
-    /// Disk 0 is the data directory. The node's config numbers the others.
-    pub number: u8,
-}
+/// One disk of a node. It is stored and ordered as its member's id is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(NodeId);
 
 impl WholeNode {
     pub const fn disk(self, number: u8) -> DiskId {
-        DiskId { node: self, number }
+        DiskId(NodeId(self.0 + number as u32 * MEMBER_IDS_PER_DISK_NUMBER))
     }
 
     /// The member that the node's certificate names. Its entry in the view has the node's name and
@@ -42,21 +40,30 @@ impl fmt::Display for WholeNode {
 }
 
 impl DiskId {
-    /// The id under which the disk is stored, sent, and found in the view.
+    pub const fn node(self) -> WholeNode {
+        WholeNode(self.0.0 % MEMBER_IDS_PER_DISK_NUMBER)
+    }
+
+    /// Disk 0 is the data directory. The node's config numbers the others.
+    pub const fn number(self) -> u8 {
+        (self.0.0 / MEMBER_IDS_PER_DISK_NUMBER) as u8
+    }
+
+    /// The id under which the view has this disk, and under which it is called.
     pub const fn member(self) -> NodeId {
-        NodeId(self.node.0 + self.number as u32 * MEMBER_IDS_PER_DISK_NUMBER)
+        self.0
     }
 }
 
 impl NodeId {
     /// The node that this member is on.
     pub const fn node(self) -> WholeNode {
-        WholeNode(self.0 % MEMBER_IDS_PER_DISK_NUMBER)
+        self.disk().node()
     }
 
     /// The disk that this member is.
     pub const fn disk(self) -> DiskId {
-        self.node().disk((self.0 / MEMBER_IDS_PER_DISK_NUMBER) as u8)
+        DiskId(self)
     }
 
     /// Such a member holds only copies. It has no gateway, no range and no access log.
@@ -78,6 +85,8 @@ mod tests {
     fn a_disk_has_the_member_id_that_released_clusters_have_stored() {
         let node = NodeId(7).node();
         assert_eq!((node.first_disk(), node.disk(2).member()), (NodeId(7), NodeId(2_000_007)));
-        assert_eq!(NodeId(2_000_007).disk(), DiskId { node, number: 2 });
+        let disk = NodeId(2_000_007).disk();
+        assert_eq!((disk.node(), disk.number()), (node, 2));
+        assert_eq!(postcard::to_stdvec(&disk), postcard::to_stdvec(&2_000_007_u32));
     }
 }

@@ -58,11 +58,11 @@ impl Disks {
     }
 
     pub(crate) fn note_joined(&self, member: &Member) {
-        self.joined.lock().insert(member.me().disk().number, member.clone());
+        self.joined.lock().insert(member.me().disk().number(), member.clone());
     }
 
     pub fn note_started(&self, member: &Member) {
-        self.states.lock().insert(member.me().disk().number, DiskState::Running(member.clone()));
+        self.states.lock().insert(member.me().disk().number(), DiskState::Running(member.clone()));
     }
 
     /// Gives up the disk's lease, and lets go of all that its start has left here.
@@ -131,7 +131,7 @@ impl Disks {
         request: &Renew,
         patience: Duration,
     ) -> ControlResult<Grant> {
-        let (me, (tell, told)) = (finder.net().me().disk().number, oneshot::channel());
+        let (me, (tell, told)) = (finder.net().me().disk().number(), oneshot::channel());
         self.renewals.lock().insert(me, (request.clone(), tell));
         let ask = async {
             sleep(GATHER_RENEWALS_FOR).await;
@@ -173,7 +173,7 @@ impl Member {
             disks
                 .clean_ups
                 .lock()
-                .entry(self.me().disk().number)
+                .entry(self.me().disk().number())
                 .or_default()
                 .push(Box::new(clean_up));
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use keyfall_proto::operator::{P99_WINDOW, Sample};
 use keyfall_proto::waits::{ClientWaits, Histogram};
-use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
+use keyfall_types::{DiskId, JobId, NodeId, TenantId, Timestamp};
 
 use crate::planner::Loads;
 use crate::state::{DiskReport, JobRecord, JobSample, Stage, State};
@@ -54,13 +54,13 @@ impl Reading {
     /// `None` if the node may have swept under an earlier leader, and has not said how much.
     fn done_by(&self, node: NodeId, tenant: TenantId, job: JobId) -> Option<u64> {
         let Some(record) = self.jobs.get(&tenant).filter(|it| it.id == job) else { return Some(0) };
-        let reported = record.reports.get(&node).map(|report| report.totals.bytes);
+        let reported = record.reports.get(&node.disk()).map(|report| report.totals.bytes);
         let under_way = || self.bytes_done.get(&tenant)?.get(&node).copied();
         reported.or_else(under_way).or(self.heard.contains(&node).then_some(0))
     }
 
     fn bytes_since(&self, earlier: &Self, state: &State, tenant: TenantId, job: JobId) -> u64 {
-        let total = |(node, report): (&NodeId, &DiskReport)| (*node, report.totals.bytes);
+        let total = |(disk, report): (&DiskId, &DiskReport)| (disk.member(), report.totals.bytes);
         let mut done = BTreeMap::new();
         if let Some(record) = state.jobs.get(&tenant).filter(|it| it.id == job) {
             done.extend(self.bytes_done.get(&tenant).into_iter().flatten());
@@ -69,8 +69,8 @@ impl Reading {
             state.evidence.last_destruction(tenant).filter(|it| it.job == job)
         {
             if facts.summed.is_some() {
-                let gain = |(node, report): &(NodeId, DiskReport)| {
-                    let disks = state.view.disks_of(node.node()).filter_map(|disk| {
+                let gain = |(lowest, report): &(DiskId, DiskReport)| {
+                    let disks = state.view.disks_of(lowest.node()).filter_map(|disk| {
                         let done = earlier.done_by(disk, tenant, job);
                         (done.is_some() || !state.view.is_evicted(disk)).then_some(done)
                     });
@@ -78,7 +78,7 @@ impl Reading {
                 };
                 return facts.reports.iter().filter_map(gain).sum();
             }
-            done.extend(facts.reports.iter().map(|(node, report)| total((node, report))));
+            done.extend(facts.reports.iter().map(|(disk, report)| total((disk, report))));
         }
         let gain =
             |(node, bytes): (NodeId, u64)| bytes.checked_sub(earlier.done_by(node, tenant, job)?);

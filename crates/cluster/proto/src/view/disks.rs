@@ -56,7 +56,7 @@ impl ClusterView {
 
     /// All disks of the node, evicted ones too, from disk 0 on.
     pub fn disks_of(&self, node: WholeNode) -> impl Iterator<Item = NodeId> + '_ {
-        let highest = self.nodes.get_max().map_or(0, |(id, _)| id.disk().number);
+        let highest = self.nodes.get_max().map_or(0, |(id, _)| id.disk().number());
         let disks = (0..=highest).map(move |number| node.disk(number).member());
         disks.filter(|id| self.nodes.contains_key(id))
     }

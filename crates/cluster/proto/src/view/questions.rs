@@ -70,7 +70,7 @@ impl ClusterView {
     }
 
     pub fn members_meant_by(&self, addressee: NodeId) -> Vec<NodeId> {
-        match addressee.disk().number {
+        match addressee.disk().number() {
             EVERY_DISK => self.disks_of(addressee.node()).collect(),
             _ => vec![addressee],
         }

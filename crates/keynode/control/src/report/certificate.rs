@@ -55,11 +55,11 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         if state.may_have_run_old_formats() { UNCOUNTED_IF_UPGRADED } else { UNCOUNTED };
     let name = |node: &NodeId| state.members.name_in_certificate(&state.view, *node, serial);
     let reports = || facts.reports.iter().map(|(_, report)| report);
-    let nodes = facts.reports.iter().enumerate().map(|(nth, (node, report))| NodeReport {
+    let nodes = facts.reports.iter().enumerate().map(|(nth, (disk, report))| NodeReport {
         node: if facts.summed.is_some() {
-            state.view.nodes[node].node_name().into()
+            state.view.nodes[&disk.member()].node_name().into()
         } else {
-            name(node)
+            name(&disk.member())
         },
         disks: facts.summed.as_ref().map(|summed| summed.counts[nth]),
         incarnation: report.incarnation.0,

@@ -11,14 +11,14 @@ use keyfall_proto::operator::{
 };
 use keyfall_proto::operator::{Overlap, Successor};
 use keyfall_proto::view::{KeyState, Steering};
-use keyfall_types::{JobId, NodeId, TenantId, Timestamp};
+use keyfall_types::{DiskId, JobId, NodeId, TenantId, Timestamp};
 
 use super::certificate::{name_to_ask_by, sum_totals};
 use super::job_time::MeanShare;
 use super::{Reporter, count};
 use crate::state::{BackupMaker, DiskReport, Stage, State, Without};
 
-type Reports = Vec<(NodeId, DiskReport)>;
+type Reports = Vec<(DiskId, DiskReport)>;
 type Sweeps = Vec<(NodeId, Option<SweepProgress>)>;
 
 pub fn keys(state: &State, id: TenantId) -> Vec<KeyInfo> {
@@ -170,7 +170,7 @@ impl Reporter {
         // A node reports only so many sweeps. Counting saves a walk over all nodes for each job.
         let nodes_unknown = |id: &TenantId| {
             let Some(job) = self.state.jobs.get(id) else { return 0 };
-            let void = gone.iter().filter(|node| job.reports.contains_key(**node)).count();
+            let void = gone.iter().filter(|node| job.reports.contains_key(&node.disk())).count();
             let known = job.reports.len() + job.excused.len() - void
                 + left.get(id).map_or(0, |left| left.nodes);
             members.saturating_sub(known as u32)
@@ -206,7 +206,9 @@ impl Reporter {
         let (mut reports, sweeping) = self.disks(id);
         let finished = sum_totals(reports.iter().map(|(_, report)| report));
         // An evicted node may report too, but a job waits only for members.
-        reports.retain(|(node, _)| !state.jobs.contains_key(&id) || !state.view.is_evicted(*node));
+        reports.retain(|(disk, _)| {
+            !state.jobs.contains_key(&id) || !state.view.is_evicted(disk.member())
+        });
         let mut nodes =
             self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.pace());
         let ended = state.evidence.last_destruction(id).filter(|_| !state.jobs.contains_key(&id));
@@ -320,7 +322,7 @@ impl Reporter {
             return (reports.unwrap_or_default(), Vec::new());
         };
         let progress = |node| (node, self.progress(node, id).cloned());
-        let reports = job.reports.iter().map(|(node, report)| (*node, *report));
+        let reports = job.reports.iter().map(|(disk, report)| (*disk, *report));
         (
             reports.collect(),
             self.state.jobs.unreported(&self.state.view, job).map(progress).collect(),
@@ -334,8 +336,8 @@ impl Reporter {
         started_at: Timestamp,
         steering: Steering,
     ) -> Vec<NodeSweep> {
-        let clean = reports.iter().map(|(node, report)| NodeSweep {
-            node: self.name(*node).into(),
+        let clean = reports.iter().map(|(disk, report)| NodeSweep {
+            node: self.name(disk.member()).into(),
             clean: true,
             bytes_left: 0,
             bytes_done: report.totals.bytes,

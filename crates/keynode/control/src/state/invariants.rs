@@ -41,7 +41,9 @@ impl State {
             assert!(job.excused.is_empty() || job.stage != Stage::Sweeping);
             assert!(job.excused.keys().all(|id| !self.view.is_up(*id) || view.is_evicted(*id)));
             let mut reports = job.reports.iter();
-            assert!(reports.all(|(id, report)| report.incarnation == view.nodes[id].incarnation));
+            assert!(
+                reports.all(|(disk, it)| it.incarnation == view.nodes[&disk.member()].incarnation)
+            );
         }
         assert!(view.surveys.keys().eq(self.surveys.keys()));
         for (id, survey) in self.surveys.iter() {

@@ -53,7 +53,7 @@ fn a_move_to_the_node_of_another_member_is_refused() {
     let mut world = world_of(&[2, 2, 2]);
     let (id, group) = world.state.view.groups.get_min().unwrap().clone();
     let [from, other] = [0, 1].map(|seat| group.members[seat].node);
-    let step = Move { from, to: other.node().disk(1 - other.disk().number).member() };
+    let step = Move { from, to: other.node().disk(1 - other.disk().number()).member() };
     world.apply(Command::Plan(vec![Step::StartMove(id, group.epoch, step)])).unwrap();
     assert_eq!(world.state.view.groups[&id], group);
 }

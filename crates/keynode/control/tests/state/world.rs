@@ -102,7 +102,8 @@ impl World {
         let kind = if id < 10 { NodeKind::KeyVoter } else { NodeKind::Storage };
         let (id, node) = (NodeId(id), NodeId(id).node().first_disk().0);
         let (name, zone) = (format!("node-{node}"), format!("zone-{}", node % self.zones));
-        let name = if id.is_further_disk() { format!("{name}/{}", id.disk().number) } else { name };
+        let name =
+            if id.is_further_disk() { format!("{name}/{}", id.disk().number()) } else { name };
         Founder { id, name, kind, address: String::new(), zone }
     }
 

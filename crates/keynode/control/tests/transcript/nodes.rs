@@ -28,7 +28,8 @@ pub fn founder(id: NodeId) -> Founder {
         6..10 => NodeKind::KeyLearner,
         _ => NodeKind::Storage,
     };
-    let disk = if id.is_further_disk() { format!("/{}", id.disk().number) } else { String::new() };
+    let disk =
+        if id.is_further_disk() { format!("/{}", id.disk().number()) } else { String::new() };
     let (name, zone) = (format!("node-{node}{disk}"), format!("zone-{node}"));
     Founder { id, name, kind, address: String::new(), zone }
 }

@@ -102,7 +102,8 @@ pub struct Cluster {
 fn founder(id: NodeId) -> Founder {
     let kind = if id.0 < FIRST_STORAGE_NODE { NodeKind::KeyVoter } else { NodeKind::Storage };
     let node = format!("n{}", id.node());
-    let name = if id.is_further_disk() { disk_name(&node, id.disk().number) } else { node.clone() };
+    let name =
+        if id.is_further_disk() { disk_name(&node, id.disk().number()) } else { node.clone() };
     Founder { id, kind, address: format!("{node}:1"), zone: node, name }
 }
 

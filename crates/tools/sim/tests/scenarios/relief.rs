@@ -69,7 +69,8 @@ async fn relieve(victim: Option<Victim>) {
     let was_source = cluster.moments.has_answered_since(slow.id, "repair.fetch", Duration::ZERO);
     assert!(victim.is_some() || !was_source, "copies were read from the slow disk");
     let facts = cluster.state().evidence.last_destruction(tenant()).unwrap().clone();
-    let (_, report) = facts.reports.iter().find(|(id, _)| *id == slow.id).expect("it has walked");
+    let (_, report) =
+        facts.reports.iter().find(|(id, _)| id.member() == slow.id).expect("it has walked");
     assert_eq!(facts.outstanding().count(), 0);
     if victim.is_none() {
         let most = facts.reports.iter().map(|(_, it)| it.totals.copies).max().unwrap();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use keyfall_proto::control::SweepTotals;
 use keyfall_proto::view::{ClusterView, count_nodes};
-use keyfall_types::{FormatVersion, NodeId};
+use keyfall_types::{DiskId, FormatVersion};
 use serde::{Deserialize, Serialize};
 
 use super::Evidence;
@@ -43,18 +43,17 @@ impl Evidence {
         view: &ClusterView,
         job: &JobRecord,
         tenants: usize,
-    ) -> (Vec<(NodeId, DiskReport)>, Option<SummedDisks>) {
+    ) -> (Vec<(DiskId, DiskReport)>, Option<SummedDisks>) {
         let by_disk = job.reports.iter().map(|(disk, report)| (*disk, *report));
         if !self.sums_disks(view, tenants, job.reports.len())
-            || !job.reports.keys().any(|id| id.is_further_disk())
+            || !job.reports.keys().any(|disk| disk.number() > 0)
         {
             return (by_disk.collect(), None);
         }
         let mut by_node = BTreeMap::new();
         for (disk, DiskReport { incarnation, time, totals }) in by_disk {
             let empty = DiskReport { incarnation, time, totals: SweepTotals::default() };
-            let ((_, sum), count) =
-                by_node.entry(disk.node().first_disk()).or_insert(((disk, empty), 0));
+            let ((_, sum), count) = by_node.entry(disk.node()).or_insert(((disk, empty), 0));
             sum.time = sum.time.max(time);
             sum.totals.bytes += totals.bytes;
             sum.totals.copies += totals.copies;

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use keyfall_proto::audit::ChainHead;
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{FormatVersion, JobId, KeyVersion, NodeId, Revision, TenantId, Timestamp};
+use keyfall_types::{
+    DiskId, FormatVersion, JobId, KeyVersion, NodeId, Revision, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::addenda::Addenda;
@@ -100,7 +102,7 @@ pub struct Destroyed {
     pub proof: Proof,
     pub destroyed_at: Timestamp,
     pub revision: Revision,
-    pub reports: Vec<(NodeId, DiskReport)>,
+    pub reports: Vec<(DiskId, DiskReport)>,
     /// The nodes that were evicted since the oldest of the versions was made, and are not known to
     /// be clean.
     pub evicted: Vec<NodeId>,

@@ -200,7 +200,7 @@ impl State {
             let name = if disks.len() > 1 { first.node_name() } else { &first.name }.to_owned();
             self.audit(&order.actor, "drain-refused", About::Cluster, name);
             return Err(ControlError::Blocked(Vec::new()));
-        } else if addressee.disk().number != EVERY_DISK {
+        } else if addressee.disk().number() != EVERY_DISK {
             return self.change_member(order, addressee, change);
         }
         let before = self.clone();

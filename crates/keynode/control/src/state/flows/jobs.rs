@@ -95,7 +95,7 @@ impl State {
         }
         let made = Some(since);
         let evicted = self.members.iter().filter(|(node, record)| {
-            record.unerased_since >= made && !job.reports.contains_key(*node)
+            record.unerased_since >= made && !job.reports.contains_key(&node.disk())
         });
         let disks_replaced = self.members.iter().filter(|(_, record)| record.disk_replaced >= made);
         let swapped =
@@ -125,7 +125,7 @@ impl State {
                     && job
                         .reports
                         .keys()
-                        .any(|node| self.members[node].interrupted_at >= job.started_at),
+                        .any(|disk| self.members[&disk.member()].interrupted_at >= job.started_at),
             backups,
             written_off: self.view.tenants[&id].written_off.clone(),
             former_disks: swapped.map(|(node, _)| *node).collect(),

@@ -17,7 +17,8 @@ use keyfall_proto::exposure::ExposureList;
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::{ClusterView, Job, Steering, Tenant};
 use keyfall_types::{
-    FormatVersion, Incarnation, JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId, Timestamp,
+    DiskId, FormatVersion, Incarnation, JobId, KeyVersion, NodeId, Revision, SurveyId, TenantId,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,7 +87,7 @@ pub struct JobRecord {
     /// The revision of the latest revocation.
     pub revoked_revision: Revision,
     pub fenced_at: Option<Timestamp>,
-    pub reports: OrdMap<NodeId, DiskReport>,
+    pub reports: OrdMap<DiskId, DiskReport>,
     pub stage: Stage,
     /// The job was steered or shared the nodes, so its time says nothing of their speed.
     #[serde(default, with = "keyfall_types::since_v2")]
@@ -107,8 +108,8 @@ pub struct JobRecord {
 }
 
 impl JobRecord {
-    pub fn has_report(&self, node: NodeId, incarnation: Incarnation) -> bool {
-        self.reports.get(&node).is_some_and(|report| report.incarnation == incarnation)
+    pub fn has_report(&self, member: NodeId, incarnation: Incarnation) -> bool {
+        self.reports.get(&member.disk()).is_some_and(|report| report.incarnation == incarnation)
     }
 }
 

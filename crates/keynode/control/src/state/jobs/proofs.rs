@@ -37,15 +37,15 @@ impl Jobs {
             && tenant.revoked_versions().all(|version| report.versions.contains(&version))
             && !job.has_report(node, incarnation);
         if counts {
-            job.reports
-                .insert(node, DiskReport { incarnation, time: clock.now(), totals: report.totals });
+            let report = DiskReport { incarnation, time: clock.now(), totals: report.totals };
+            job.reports.insert(node.disk(), report);
         }
         counts
     }
 
     pub(in crate::state) fn void_disk_reports(&mut self, node: NodeId) {
         for tenant in self.open.keys().copied().collect::<Vec<_>>() {
-            self.open[&tenant].reports.remove(&node);
+            self.open[&tenant].reports.remove(&node.disk());
         }
     }
 

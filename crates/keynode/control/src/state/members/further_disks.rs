@@ -41,8 +41,8 @@ impl Members {
             return invalid("this disk can join once disk 0 of its node has");
         };
         let is_its_disk = (node.kind, request.kind) == (NodeKind::Storage, NodeKind::Storage)
-            && disk.number < MOST_DISKS
-            && request.name == disk_name(node.node_name(), disk.number);
+            && disk.number() < MOST_DISKS
+            && request.name == disk_name(node.node_name(), disk.number());
         if !is_its_disk {
             let name = node.node_name();
             return invalid(format!("this certificate belongs to {name:?}; check the config"));
