@@ -7,6 +7,7 @@
 //! | `cluster` | The machines, their disks, and what control has decided so far |
 //! | `clients` | S3 requests, and what their answers must be |
 //! | `operator` | Rotations, revocations, destructions, drains and evictions |
+//! | `suspensions` | A tenant that is suspended and resumed, and the checks of that |
 //! | `runbook` | Following `status` when voters wait for a dead node |
 //! | `nemesis` | Faults, within what the promises allow |
 //! | `oracle` | What the disks must hold: after a write, a move and a destruction, and at the end |
@@ -21,6 +22,7 @@ pub mod oracle;
 mod run;
 pub mod runbook;
 mod scenario;
+mod suspensions;
 pub mod trace;
 pub mod world;
 

@@ -22,7 +22,7 @@ use rand::distr::weighted::WeightedIndex;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Started};
-use crate::oracle::Notes;
+use crate::oracle::{self, Notes};
 use crate::world::State;
 use crate::{one_of, pick, random_ms, runbook};
 
@@ -87,8 +87,12 @@ where
     on_a_key_node(cluster, call).await
 }
 
-pub(crate) async fn create_tenants(cluster: &Cluster) -> [Tenant; 2] {
-    let create = CreateTenants { order: order(), names: vec!["large".into(), "small".into()] };
+/// The `names` must be new.
+pub(crate) async fn create_tenants<const N: usize>(
+    cluster: &Cluster,
+    names: [&str; N],
+) -> [Tenant; N] {
+    let create = CreateTenants { order: order(), names: names.map(String::from).into() };
     let mut tenants = Vec::new();
     for created in ask(cluster, create).await.expect("a new cluster creates tenants") {
         let (access_key, name) = (created.access_key.expect("it is new"), created.tenant);
@@ -97,7 +101,7 @@ pub(crate) async fn create_tenants(cluster: &Cluster) -> [Tenant; 2] {
         let id = cluster.control.view().access_keys[&access_key].tenant;
         tenants.push(Tenant { id, name, credentials: Credentials::new(&access_key, &secret.0) });
     }
-    tenants.try_into().ok().expect("two were named")
+    tenants.try_into().ok().expect("each name has a tenant")
 }
 
 /// A revocation returns once its fence holds.
@@ -119,8 +123,20 @@ pub async fn change_keys(
             return Ok(());
         }
         KeyOrder::Revoke(versions) => ask(cluster, RevokeKeys { order, tenants, versions }).await?,
-        KeyOrder::Reprotect { again } => ask(cluster, Reprotect { order, tenants, again }).await?,
-        KeyOrder::Prune(_) | KeyOrder::Rekey(()) => unreachable!("the simulation orders neither"),
+        KeyOrder::Reprotect { again } => {
+            let leaked = cluster.control.view().tenants[&tenant].active;
+            let changes = ask(cluster, Reprotect { order, tenants, again }).await?;
+            if again {
+                oracle::check_leak_counts(cluster, tenant, leaked);
+            }
+            changes
+        }
+        KeyOrder::Rekey(()) => match ask(cluster, Rekey { order, tenants }).await? {
+            // The tenant had a job already, so this order has revoked nothing.
+            changes if changes[0].attached => return Ok(()),
+            changes => changes,
+        },
+        KeyOrder::Prune(_) => unreachable!("the simulation does not prune"),
     };
     let revoked = &changes[0].revoked_versions;
     cluster.trace.note(event, (tenant, revoked));
@@ -196,6 +212,7 @@ enum Kind {
     Resume,
     ReplaceKeyNode,
     SetCode,
+    Rekey,
 }
 
 /// Orders overlap, and control may refuse any of them. Each run has its own mix.
@@ -291,6 +308,7 @@ async fn give_order(cluster: Arc<Cluster>, kind: Kind) -> ControlResult<()> {
         Kind::Resume | Kind::Join => change_node(&cluster, node, NodeChange::Resume).await,
         Kind::ReplaceKeyNode => replace_key_node(&cluster).await,
         Kind::SetCode => set_code(&cluster, one_of(Code::ALL)).await,
+        Kind::Rekey => change_keys(&cluster, tenant, KeyOrder::Rekey(())).await,
     }
 }
 

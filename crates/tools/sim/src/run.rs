@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::clients::Clients;
 use crate::cluster::{Cluster, PLAIN_BUCKET, Shape};
 use crate::operator::Resume;
-use crate::{nemesis, one_of, operator, oracle, random_ms};
+use crate::{nemesis, one_of, operator, oracle, random_ms, suspensions};
 
 /// A lost call to control takes two minutes to time out, and garbage may wait for a whole scrub.
 const TIME_TO_COME_TO_REST: Duration = Duration::from_mins(5);
@@ -63,6 +63,10 @@ pub async fn run(code: Code) -> Report {
         (Clients::start(&cluster).await, cluster.state().placement.directory().range_count());
     let (faultless, moves_nodes) = (rand::random_bool(0.1), rand::random_bool(0.6));
     let mut actors = JoinSet::new();
+    if rand::random_bool(0.4) {
+        let [tenant] = operator::create_tenants(&cluster, ["suspended"]).await;
+        actors.spawn(suspensions::suspend_and_resume(cluster.clone(), tenant));
+    }
     actors.spawn(clients.clone().keep_asking(faultless));
     actors.spawn(operator::give_orders(cluster.clone(), moves_nodes));
     if !faultless {
@@ -104,6 +108,7 @@ pub async fn run(code: Code) -> Report {
     }
     oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
     operator::check_audit(&cluster, cluster.trace.counts().contains_key("damaged-file")).await;
+    oracle::check_certificates(&cluster);
     let copies = oracle::Copies::of(&cluster);
     for (_, piece) in oracle::live_pieces(&cluster) {
         let codes = copies.chunks_of(piece).into_iter().map(|chunk| Code::of_group(chunk.group));

@@ -24,6 +24,10 @@ fn every_promise_holds_for_the_first_seeds() {
         "old-disk",
         "rot",
         "several-disks",
+        "routine-certificate",
+        "leak-during-routine-job",
+        "refused-as-suspended",
+        "served-after-resumption",
     ] {
         while !text.contains(&format!(" {event}=")) {
             let seeds = further.next().unwrap_or_else(|| panic!("no seed met {event}: {text}"));

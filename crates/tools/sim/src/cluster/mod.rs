@@ -173,7 +173,7 @@ impl Cluster {
         running.retain(|node| node.process().is_some());
         let all_serve = || running.iter().all(|node| node.has_lease());
         assert!(until(Duration::from_secs(10), all_serve).await, "the cluster does not start");
-        let tenants = operator::create_tenants(self).await;
+        let tenants = operator::create_tenants(self, ["large", "small"]).await;
         self.tenants.get_or_init(|| tenants);
     }
 

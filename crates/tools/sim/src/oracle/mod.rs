@@ -9,6 +9,7 @@ mod keys;
 mod lost;
 mod moves;
 mod rest;
+mod routine;
 
 use std::collections::BTreeSet;
 
@@ -29,6 +30,7 @@ pub use self::lost::{
 };
 pub use self::moves::Moves;
 pub use self::rest::{check_healed_nodes_stay_well, come_to_rest};
+pub use self::routine::{check_certificates, check_leak_counts};
 use crate::clients::{Fate, Piece};
 use crate::cluster::Cluster;
 
@@ -140,6 +142,7 @@ pub fn check_new_view(cluster: &Cluster, old: &ClusterView, new: &ClusterView) {
     absent::check_new_witnesses(cluster, old, new);
     for (id, tenant) in changes(&old.tenants, &new.tenants) {
         let (tenant, mut destroyed) = (tenant.expect("no tenant is deleted"), Vec::new());
+        old.tenants.get(id).inspect(|was| routine::check_change(cluster, *id, was, tenant));
         for version in (1..=tenant.active.0).map(KeyVersion) {
             let (was, is) = (old.key_state(*id, version), new.key_state(*id, version));
             // However orders race, no version goes back to an earlier state or skips its revocation.
