@@ -35,7 +35,24 @@ pub fn json(value: &impl Serialize) -> serde_json::Result<String> {
 
 /// A closed pipe, as with `| head`, is no error: the command runs to its end, and so to its verdict.
 pub fn print(text: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
+    unless_reader_gone(writeln!(io::stdout(), "{text}"))
+}
+
+/// Prints one line of JSON, as [`Output::report`] would, without having all its text in memory.
+pub fn print_json_array(items: &[impl Serialize]) -> Result<()> {
+    let write = || {
+        let mut out = io::stdout().lock();
+        out.write_all(b"[")?;
+        for (nth, item) in items.iter().enumerate() {
+            write!(out, "{}{}", if nth == 0 { "" } else { "," }, json(item)?)?;
+        }
+        writeln!(out, "]")
+    };
+    unless_reader_gone(write())
+}
+
+fn unless_reader_gone(written: io::Result<()>) -> Result<()> {
+    match written {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => {
             READER_GONE.store(true, Ordering::Relaxed);
             Ok(())

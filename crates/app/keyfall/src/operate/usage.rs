@@ -16,7 +16,8 @@ use super::{Session, parse_past_time};
 use crate::client::{Api, escaped, tenant_path};
 use crate::{exit, output};
 
-const COUNTS_AT_ONCE: usize = 8;
+/// A count mostly waits for two commits of control, which concurrent counts share.
+const COUNTS_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -68,7 +69,7 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     } else if out.json {
         let all = stream::iter(hours).map(|(tenant, hours)| with_count(api, tenant, hours));
         let all: Vec<_> = all.buffered(COUNTS_AT_ONCE).try_collect().await?;
-        output::print(output::json(&all)?)
+        output::print_json_array(&all)
     } else {
         output::print(table_of_hours(&hours))
     }
