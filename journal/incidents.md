@@ -36,12 +36,23 @@ Clients trusted `ca.pem`, so a new CA for the nodes broke them all.
 A stolen storage node has a certificate from that root. The link to each new CA for the nodes is public, so the root must be replaced first. That is why the step `s3-ca` comes before `ca`. An existing cluster's CA allows no CA below it, so such a cluster goes on as before.
 
 ## Times
-An unoptimised build on a busy machine, with 3,000 empty tenants, four storage nodes, and one of three key nodes killed just before. One run.
+A release build from before the changes below, on eight cores, with 3,000 empty tenants, five storage nodes and three key nodes. One run each. A stolen node was killed just before its report.
 
 | Command | Seconds |
 |---|---|
-| `incident open --key-node`, to the fence of every tenant and the attestation | 25.7 |
-| From there to the last certificate | 3.8 |
-| `incident show`, `status` | 0.1 each |
+| `key list`, `key rekey`, `tenant suspend`, `resume` and `max-retention`, `access-key rotate`, each for one tenant | 0.06 to 0.13 |
+| For all tenants: `tenant suspend` and `resume`, a standing order, `access-key overlaps` and `successors` | 0.07 to 0.12 |
+| `access-key rotate --all` | 0.3 and 0.4 |
+| `key rekey --all`, to the last certificate | 1.7 |
+| `incident show`, `list` and `waive`, `status`, `certificate disk-stolen --all` | 0.05 to 0.14 |
+| `incident open --backup` | 2.4 |
+| `incident open --storage-node` | 4.9 |
+| `incident open --key-node`, beside 6,000 certificates with an addendum each | 15.4 |
+| `pki attest` just afterwards | 9.5 |
 
-With one tenant, and the stolen node running as control's leader, `incident open` took 7 s. We did not find out where the 25.7 s go. They include the dead node's lease, and the signing of 3,000 earlier certificates for the attestation.
+An unoptimised build had taken 25.7 s for a key node, and we did not know why. A dead node's lease takes about 5 s to run out. The rest is the attestation, which comes after the theft is contained, and the command now says so. It checked every signature on one core. The client also kept only one idle connection, so concurrent calls often began with a handshake.
+
+We mended both, and did not time them apart. With an unoptimised client, release servers, and 3,000 certificates with their addenda, `pki attest` went from 7.3, 7.8 and 8.8 s to 4.4, 4.4 and 4.2 s. It still fetches again each certificate that has an addendum.
+
+## Under faults
+The fault run reports storage nodes and key nodes as stolen, dead or alive. A key node's incident revokes every tenant's key, which would spoil the checks of a paused job or a cancelled destruction. So that fault needs `--reprotect-all`, and takes the jobs' turn. Seven rounds with 21 thefts, beside kills, partitions, empty disks and a restore, found nothing.

@@ -38,4 +38,8 @@ one object and traffic in one hour only, so real rows are larger. The sums were 
 | The same as JSON (429 MB), which also counts each tenant | 98 s |
 | The month for one tenant | 4.3 s and 4.6 s, since a holder decodes whole sheets |
 
+**On a release build** and eight cores, the same month took 8.0 and 8.6 s as CSV, 0.5 s for one tenant, and 10 to 12 s and 2 GB as a table. As JSON it
+took 20 to 23 s and 1.7 GB, of which 10 s were the counts of what each tenant stores. A count mostly waits for two commits, so 32 now run at once:
+8, 32 and 64 took 9.5, 4.3 and 3.6 s. The JSON is printed one tenant at a time, in 0.5 GB. The table is unchanged.
+
 **Not done.** No backup has the sheets. One that all three holders lose shows as an incomplete hour, or is absent if it was the oldest.
