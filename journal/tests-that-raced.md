@@ -32,3 +32,8 @@ Another 57,000 runs, of 1,854 tests that start no process and take under 12 s, h
 ## An unexplained end of an expected failure
 
 In one of 34 runs, either `test_one_tenants_unreadable_key_files_stop_no_other_tenant` or `test_a_date_rule_acts_on_time_after_a_spell_of_slow_clocks` ended otherwise than expected. The output was not kept, and 48 further runs did not repeat it. The guess is that the first passed by the luck of an election, so it is not strict.
+
+## A key that was made twice
+
+`test_two_credential_keys_under_one_number_cost_no_secret` failed once in CI, waiting for a voter to have exactly two key files under one number. Control repeats a try whose key too few voters have stored, as just after a start, and each try leaves a file. The failure did not recur in 67 plain runs.
+With the other voters' first syncs made to fail, the old test failed with the same message, and the new one passed. It takes both keys' fingerprints from the audit, so it is stricter about which keys are kept, and does not count the rest.

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 from dataclasses import replace
+from pathlib import Path
 from typing import Literal
 
 import pytest
@@ -84,8 +85,15 @@ def test_two_credential_keys_under_one_number_cost_no_secret(lab: Lab) -> None:
     lab.order("backup", "restore", newer, "--node", lab.config("key-1"), *key)
     lab.up()
 
+    def second_keys(folder: Path) -> set[str]:
+        """Their fingerprints. A try that control had to repeat leaves a further, unused key."""
+        return {file.name.split("-")[2] for file in folder.glob(f"keys/{0:016x}-2-*.key")}
+
+    def committed() -> set[str]:
+        return {it["detail"] for it in lab.audit() if it["action"] == "replace-credential-key"}
+
     def has_both() -> bool:
-        return len(list(lab.data("key-1").glob(f"keys/{0:016x}-2-*.key"))) == 2
+        return len(committed()) == 2 and committed() <= second_keys(lab.data("key-1"))
 
     require(within(30, has_both), "the number was not used again")
     added = lab.admin("access-key", "add", "acme")
@@ -102,11 +110,12 @@ def test_two_credential_keys_under_one_number_cost_no_secret(lab: Lab) -> None:
         done = lab.attempt("backup", "create", newer, "--node", lab.config(name), *key)
         return done.returncode == 0
 
-    [lost] = newer.glob(f"keys/{0:016x}-2-*.key")
+    both = committed()
+    require(len(both & second_keys(newer)) == 1, "the newer backup lacks the lost key")
     for name in ("key-2", "key-1"):
         expect(update(name), f"{name} cannot update the backup")
-        kept = list(newer.glob(f"keys/{0:016x}-2-*.key"))
-        expect(len(kept) == 2 and lost in kept, f"after {name}'s update it has {kept}")
+        kept = second_keys(newer)
+        expect(both <= kept, f"after {name}'s update it has {kept}")
 
 
 def test_a_voter_replaces_a_damaged_log_on_a_volume_of_its_own(lab: Lab) -> None:
