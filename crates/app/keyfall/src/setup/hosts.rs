@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use keyfall_control::planner::default_code;
 use keyfall_net::pki::{HOST_KEY_FILE, HostKey};
 use keyfall_proto::operator::NodeInfo;
-use keyfall_proto::view::NodeKind;
+use keyfall_proto::view::{Code, NodeKind};
 use keyfall_types::{NodeId, Timestamp};
 use rustix::process::{Uid, geteuid};
 use serde_json::json;
@@ -16,7 +17,9 @@ use tokio::time::timeout;
 
 use super::bundle::{Bundle, IDENTITY_DIR};
 use super::inventory::{Placement, check_host};
-use super::{CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, settings_with};
+use super::{
+    CONFIG_FILE, ClusterDir, DirArg, Inventory, NewNode, NodeEntry, parse_settings, settings_with,
+};
 use crate::operate::Session;
 use crate::output::{self, Output};
 
@@ -72,7 +75,7 @@ pub struct Init {
     /// Serve S3 over plain HTTP
     #[arg(long)]
     no_s3_tls: bool,
-    /// Change a cluster setting, such as evict_after=30m
+    /// Change a cluster setting, such as evict_after=30m. A cluster that is large enough gets code=3+3 unless you set another
     #[arg(long, value_name = "NAME=VALUE")]
     set: Vec<String>,
 }
@@ -88,8 +91,18 @@ pub fn init(args: Init, out: Output) -> Result<()> {
             inventory.add(host.node(kind, &args.placement))?;
         }
     }
+    if !parse_settings::<toml::Table>(&args.set)?.contains_key("code") {
+        let zones = Vec::from_iter(inventory.of_kind(NodeKind::Storage).map(|it| &*it.zone));
+        inventory.settings.code = default_code(&zones);
+    }
     let cluster = ClusterDir::create(&args.at.dir, inventory)?;
     report(&cluster, &cluster.inventory.nodes, out)?;
+    if let code @ (Code::ThreePlusThree | Code::FourPlusTwo) = cluster.inventory.settings.code {
+        eprintln!(
+            "Large objects get the erasure code {code}. For three copies, which take more space \
+             and outlast two zones of three, run `keyfall settings set code=copies` before you store any."
+        );
+    }
     eprintln!(
         "Then: export KEYFALL_CONFIG={}\nKeep {} private: it holds the CA and every node's keys.",
         output::quoted_path(&cluster.client_config_path()),

@@ -5,6 +5,8 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
+use keyfall_proto::settings::Genesis;
+use keyfall_proto::view::Code;
 use tempfile::TempDir;
 
 use crate::assert_says;
@@ -237,6 +239,29 @@ fn setting_up_voters_warns_of_a_shared_zone_and_of_a_missing_backup() {
     assert!(!init("good", ["a", "b", "c"]).1.contains("WARNING"));
     let added = keyfall(dir.path(), "node add 127.0.0.1@c --role key --dir good");
     assert_says(added, 0, &["no [backup] table"]);
+}
+
+#[test]
+fn a_new_cluster_gets_a_code_only_if_it_would_still_fit_after_the_loss_of_a_node() {
+    let code = |zones: &str, options: &str| {
+        let dir = TempDir::new().unwrap();
+        let storage = Vec::from_iter(zones.chars().map(|zone| format!("127.0.0.1@{zone}")));
+        let hosts = format!("--key 127.0.0.1,127.0.0.1,127.0.0.1 --storage {}", storage.join(","));
+        let (status, said) = keyfall(dir.path(), &format!("init --dir c {hosts} {options}"));
+        assert_eq!(status, 0, "{said}");
+        let genesis = fs::read_to_string(dir.path().join("c/nodes/key-1/genesis.toml")).unwrap();
+        let code = toml::from_str::<Genesis>(&genesis).unwrap().settings.code;
+        assert_eq!(said.contains("erasure code"), code != Code::Copies, "{said}");
+        code
+    };
+    for zones in ["aaabbbccc", "aabbccdd", "abcdefgh"] {
+        assert_eq!(code(zones, "--set lease=6s"), Code::ThreePlusThree, "{zones}");
+    }
+    for zones in ["abc", "abcdefg", "aaabbbcc", "aaaaabbbbbc"] {
+        assert_eq!(code(zones, ""), Code::Copies, "{zones}");
+    }
+    assert_eq!(code("abcdefgh", "--set code=copies"), Code::Copies);
+    assert_eq!(code("abcdefgh", "--set code=4+2"), Code::FourPlusTwo);
 }
 
 #[test]

@@ -33,8 +33,8 @@ pub use ranges::place_range;
 pub use space::without_room;
 pub use stalls::Stalls;
 pub use zones::{
-    Shortage, crowds_zones_without, most_in_a_zone, outlast_a_zone, shortage, voters_wanted,
-    zones_too_small_for_five,
+    Shortage, crowds_zones_without, default_code, most_in_a_zone, outlast_a_zone, shortage,
+    voters_wanted, zones_too_small_for_five,
 };
 
 use crate::state::{State, Step, Without};

@@ -33,7 +33,7 @@ impl<'a> GroupZones<'a> {
 /// Why the cluster should make no groups of `code`. Shards need a node to spare, since a job cannot
 /// end while too few of a group's seats are filled.
 pub fn shortage(state: &State, code: Code) -> Option<Shortage> {
-    let needed = code.seats() + 1;
+    let needed = fewest_nodes(code);
     if code == Code::Copies {
         None
     } else if state.view.count_staying_nodes(&[]) < needed {
@@ -42,6 +42,22 @@ pub fn shortage(state: &State, code: Code) -> Option<Shortage> {
         let most = most_in_one_zone(state.view.staying_disks(), code.seats(), &[]);
         (most > code.seats_per_zone()).then_some(Shortage::Zones)
     }
+}
+
+/// The code of a new cluster, from the zone of each storage node: 3+3 if the cluster could lose any one
+/// node and still have no [`shortage`]. `journal/forty-five-machines.md` has what that code costs.
+pub fn default_code(zones: &[&str]) -> Code {
+    let code = Code::ThreePlusThree;
+    let fits_without = |lost: usize| {
+        let rest = zones.iter().enumerate().filter(|(nth, _)| *nth != lost).map(|(_, zone)| *zone);
+        fewest_in_one_zone(rest, code.seats()) <= code.seats_per_zone()
+    };
+    let is_large = zones.len() > fewest_nodes(code) && (0..zones.len()).all(fits_without);
+    if is_large { code } else { Code::Copies }
+}
+
+fn fewest_nodes(code: Code) -> usize {
+    code.seats() + 1
 }
 
 pub(super) struct Zones<'a> {
@@ -57,8 +73,13 @@ fn most_in_one_zone<'a>(
 ) -> usize {
     let staying = staying.filter(|(id, _)| !leaving.contains(id));
     let zone_of_node = BTreeMap::from_iter(staying.map(|(id, it)| (id.node(), &it.zone)));
+    fewest_in_one_zone(zone_of_node.into_values().map(String::as_str), replicas)
+}
+
+/// How many of `replicas` the fullest zone must take, given the zone of each node.
+fn fewest_in_one_zone<'a>(zones: impl Iterator<Item = &'a str>, replicas: usize) -> usize {
     let mut sizes = BTreeMap::<_, usize>::new();
-    zone_of_node.into_values().for_each(|zone| *sizes.entry(zone).or_default() += 1);
+    zones.for_each(|zone| *sizes.entry(zone).or_default() += 1);
     let capacity = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
     (1..replicas).find(|limit| capacity(*limit) >= replicas).unwrap_or(replicas)
 }
