@@ -61,6 +61,8 @@ struct Queue {
     way: Way,
     /// By ticket.
     served: BTreeMap<u64, Rank>,
+    /// They count as served, but take up no place.
+    holding: BTreeMap<u64, Rank>,
     waiting: BTreeMap<(Rank, u64), watch::Sender<bool>>,
     /// Each rank that waits is here once. The first has gone longest without a turn.
     round: VecDeque<Rank>,
@@ -73,6 +75,10 @@ impl Queue {
         self.waiting.range((rank, 0)..=(rank, u64::MAX)).next().map(|((_, ticket), _)| *ticket)
     }
 
+    fn working(&self) -> impl Iterator<Item = Rank> + Clone {
+        self.served.values().chain(self.holding.values()).copied()
+    }
+
     fn next_rank(&self) -> Option<Rank> {
         let earliest = Rank { deadline: Some(Timestamp(0)), ..Rank::default() };
         let waiting = self.waiting.range((earliest, 0)..).next().map(|((rank, _), _)| *rank);
@@ -80,9 +86,11 @@ impl Queue {
         if self.served.len() >= self.places {
             return waiting.or(plain).filter(|rank| self.may_overtake(*rank));
         }
-        let working = self.served.values().copied().filter(|_| self.way == Way::HoldsOthersBack);
+        let working = self.working().filter(|_| self.way == Way::HoldsOthersBack);
         let urgent = working.clone().filter(|rank| rank.deadline.is_some()).chain(waiting).min();
-        let other = self.round.iter().copied().find(|rank| Some(*rank) != urgent);
+        let is_held =
+            |rank: &Rank| !self.holding.is_empty() && !self.holding.values().any(|it| it == rank);
+        let other = self.round.iter().copied().find(|rank| Some(*rank) != urgent && !is_held(rank));
         if self.turns % TURNS_PER_CYCLE == TURNS_PER_CYCLE - 1 {
             other.or(urgent)
         } else {
@@ -134,9 +142,20 @@ impl Lane {
         Place { lane: self.clone(), rank, ticket, is_served }
     }
 
+    /// Until this is dropped, less urgent jobs get no place at all, even while `rank` has none. So it
+    /// must be brief.
+    pub fn hold_others_back(&self, rank: Rank) -> Place {
+        let mut queue = self.0.lock();
+        queue.tickets += 1;
+        let ticket = queue.tickets;
+        queue.holding.insert(ticket, rank);
+        queue.serve();
+        Place { lane: self.clone(), rank, ticket, is_served: watch::channel(true).1 }
+    }
+
     /// Whether a job that goes before `rank` has a place.
     pub fn serves_more_urgent(&self, rank: Rank) -> bool {
-        self.0.lock().served.values().any(|other| other.goes_before(rank))
+        self.0.lock().working().any(|other| other.goes_before(rank))
     }
 }
 
@@ -149,7 +168,12 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         let mut queue = self.lane.0.lock();
-        if queue.served.remove(&self.ticket).is_some() {
+        if queue
+            .served
+            .remove(&self.ticket)
+            .or_else(|| queue.holding.remove(&self.ticket))
+            .is_some()
+        {
             return queue.serve();
         }
         queue.waiting.remove(&(self.rank, self.ticket));
@@ -243,6 +267,20 @@ mod tests {
             own = lane.join(urgent(5));
         }
         assert!(is_served(&own));
+    }
+
+    #[test]
+    fn a_hold_keeps_every_turn_from_the_less_urgent_and_none_from_the_more_urgent() {
+        let lane = Lane::with_way(2, Way::HoldsOthersBack);
+        let (hold, other) = (lane.hold_others_back(urgent(5)), lane.join(plain(1)));
+        for _ in 0..TURNS_PER_CYCLE {
+            let own = [urgent(5), urgent(5)].map(|it| lane.join(it));
+            assert!(own.iter().all(is_served) && !is_served(&other));
+            drop(own);
+            assert!(is_served(&lane.join(urgent(4))));
+        }
+        drop(hold);
+        assert!(is_served(&other));
     }
 
     #[tokio::test(start_paused = true)]

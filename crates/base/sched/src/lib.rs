@@ -12,7 +12,7 @@
 //!
 //! A hard disk gets long transfers instead, so that it spends little of its time on `seeks`.
 //!
-//! Jobs wait for each other in a [`Lane`].
+//! Jobs wait for each other in a [`Lane`], and moves wait for whatever has a [`Precedence`].
 //!
 //! Each piece of lasting work is a [`Task`], which the scheduler runs, retries and lists in the metrics.
 
@@ -24,6 +24,7 @@ mod class;
 mod lane;
 mod metrics;
 mod pace;
+mod precedence;
 mod queue;
 mod scheduler;
 mod seeks;
@@ -33,7 +34,7 @@ mod throttle;
 pub use activity::Activity;
 pub use class::Class;
 pub use lane::{Lane, Place, Rank, Way};
-pub use scheduler::{Scheduler, TURNS_AT_ONCE, Turn};
+pub use scheduler::{Precedence, Scheduler, TURNS_AT_ONCE, Turn};
 pub use seeks::SeekSample;
 pub use task::{Next, Task};
 pub use throttle::Throttle;

@@ -71,6 +71,10 @@ const HARD_DISK_RESTS_FOR: Duration = Duration::from_secs(2);
 const LONGEST_HARD_DISK_REST: Duration = ms(60);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
+/// Work that goes first waits for the blocks under way. And a disk only reads during a rewrite's first
+/// block, and only writes during its last.
+const BLOCK_TAKES: Duration = ms(50);
+const TRANSFERS_IN_MEAN: f64 = 8.0;
 
 /// What happened since the last one.
 #[derive(Clone, Debug, Default)]
@@ -115,6 +119,8 @@ pub struct Pace {
     since_overlong_wait: Duration,
     /// The longest of late, which fades as fast as time passes.
     recent_lag: Duration,
+    /// The mean of the last transfers, unless the disk has had no work since.
+    seconds_per_byte: Option<f64>,
     /// Averaged over the rests, so it may be less than the smallest transfer.
     transfer_bytes: f64,
     transfer_takes: Duration,
@@ -139,6 +145,7 @@ impl Pace {
             since_request: CLIENTS_STAY_FOR,
             since_overlong_wait: HARD_DISK_RESTS_FOR,
             recent_lag: Duration::ZERO,
+            seconds_per_byte: None,
             transfer_bytes: *BYTES_AT_ONCE.start(),
             transfer_takes: *TRANSFER_TAKES.start(),
             quickest_transfer: *TRANSFER_TAKES.end(),
@@ -160,7 +167,21 @@ impl Pace {
 
     /// As large as may be, since each costs the same few changes of thread.
     pub fn block_bytes(&self) -> usize {
-        (self.bytes_per_s() / BLOCKS_PER_S).clamp(self.least_bytes(), *BYTES_AT_ONCE.end()) as usize
+        let bytes = (BLOCK_TAKES.as_secs_f64() / self.seconds_per_byte())
+            .min(self.bytes_per_s() / BLOCKS_PER_S);
+        bytes.clamp(self.least_bytes(), *BYTES_AT_ONCE.end()) as usize
+    }
+
+    /// The first blocks are small, and twenty quick transfers make them large. Beside clients the rate
+    /// sees to that.
+    fn seconds_per_byte(&self) -> f64 {
+        let slowest = BLOCK_TAKES.as_secs_f64() / BYTES_AT_ONCE.start();
+        self.seconds_per_byte.unwrap_or(if self.has_clients() { 0.0 } else { slowest })
+    }
+
+    /// A cap may have come into force by the time that there is more work.
+    pub fn forget_disks_speed(&mut self) {
+        self.seconds_per_byte = None;
     }
 
     pub fn transfer_bytes(&self) -> usize {
@@ -190,6 +211,8 @@ impl Pace {
         // Only here, as work that leaves the disk alone says nothing about it.
         self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
         let (smallest, largest) = (*BYTES_AT_ONCE.start(), self.largest_transfer_bytes());
+        let (mean, last) = (self.seconds_per_byte(), took.as_secs_f64() / bytes as f64);
+        self.seconds_per_byte = Some(mean + (last - mean) / TRANSFERS_IN_MEAN);
         if (bytes as f64) < 1.5 * smallest {
             self.quickest_transfer = self.quickest_transfer.mul_f64(1.0001).min(took);
         }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::metrics::Metrics;
 use crate::pace::{LONG_WAIT, Observation, Pace};
+use crate::precedence::Yielding;
 use crate::queue::{FairQueue, Ticket};
 use crate::seeks::{Finding, SeekSample, judge};
 use crate::{Activity, Class, Throttle};
@@ -37,10 +38,14 @@ struct Shared {
     metrics: Metrics,
     /// Shared by the transfers, so that a measurement of seeks can have the disk without them.
     at_disk: RwLock<()>,
+    /// Moves ask for their turns one at a time, so that only one is past holding back.
+    next_move: tokio::sync::Mutex<()>,
+    move_may_go: Notify,
 }
 
 struct State {
     queue: FairQueue<Arc<Notify>>,
+    yielding: Yielding,
     turns: usize,
     throttle: Throttle,
     pace: Pace,
@@ -59,9 +64,13 @@ struct ClassState {
 /// Leave to read a block, compute on it and write it. Others wait until it is dropped.
 pub struct Turn {
     shared: Arc<Shared>,
+    class: Class,
     /// Until it is served.
     ticket: Option<Ticket>,
 }
+
+/// Until it is dropped, [`Class::Move`] gets only an eighth of the disk.
+pub struct Precedence(Arc<Shared>);
 
 impl State {
     fn weight(&self, class: Class) -> f64 {
@@ -91,6 +100,7 @@ impl Default for Scheduler {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let state = State {
             queue: FairQueue::default(),
+            yielding: Yielding::default(),
             turns: 0,
             throttle: Throttle::default(),
             pace: Pace::new(cores),
@@ -103,6 +113,8 @@ impl Default for Scheduler {
             state: state.into(),
             metrics: Metrics::default(),
             at_disk: RwLock::default(),
+            next_move: Default::default(),
+            move_may_go: Notify::new(),
         }))
     }
 }
@@ -171,10 +183,32 @@ impl Scheduler {
         Ok(())
     }
 
+    pub fn go_before_moves(&self) -> Precedence {
+        self.0.state.lock().yielding.add_work_ahead();
+        Precedence(self.0.clone())
+    }
+
     pub async fn turn(&self, class: Class, bytes: usize) -> Turn {
+        if class != Class::Move {
+            let turn = self.fair_turn(class, bytes).await;
+            self.0.state.lock().yielding.note_other_work(bytes);
+            self.0.move_may_go.notify_one();
+            return turn;
+        }
+        let _next = self.0.next_move.lock().await;
+        let held_until = || self.0.state.lock().yielding.held_until(Instant::now());
+        let began = Instant::now();
+        while let Some(until) = held_until() {
+            timeout_at(until, self.0.move_may_go.notified()).await.ok();
+        }
+        self.0.state.lock().yielding.note_move(Instant::now(), bytes, began.elapsed());
+        self.fair_turn(class, bytes).await
+    }
+
+    async fn fair_turn(&self, class: Class, bytes: usize) -> Turn {
         let waiter = Arc::new(Notify::new());
         let ticket = self.join(class, bytes, waiter.clone());
-        let mut turn = Turn { shared: self.0.clone(), ticket: Some(ticket) };
+        let mut turn = Turn { shared: self.0.clone(), class, ticket: Some(ticket) };
         loop {
             match self.try_start(ticket, class, bytes) {
                 Ok(()) => break,
@@ -242,6 +276,7 @@ async fn keep_observing(shared: Weak<Shared>) {
         shared.observe(&mut state, now, now - due);
         if state.least_bytes_per_s(now) == 0.0 && state.queue.first().is_none() {
             state.has_observer = false;
+            state.pace.forget_disks_speed();
             return;
         }
         let has_clients = state.pace.has_clients();
@@ -264,9 +299,11 @@ impl Turn {
         })
     }
 
-    /// Now and then, if transfers are slow enough for a hard disk. Blocks.
+    /// Now and then, if transfers are slow enough for a hard disk. A small job cannot spare the time. Blocks.
     pub fn measure_seeks(&self, sample: impl FnMut() -> Option<SeekSample>) {
-        if !self.shared.state.lock().pace.seeks.is_due(Instant::now()) {
+        if self.class == Class::SmallJob
+            || !self.shared.state.lock().pace.seeks.is_due(Instant::now())
+        {
             return;
         }
         // A write that hangs must not stop the reads too.
@@ -288,6 +325,13 @@ impl Turn {
     pub fn record_transfer(&self, bytes: usize, took: Duration) -> Duration {
         self.shared.metrics.disk.inc_by(took.as_secs_f64());
         self.shared.state.lock().pace.observe_transfer(bytes, took)
+    }
+}
+
+impl Drop for Precedence {
+    fn drop(&mut self) {
+        self.0.state.lock().yielding.remove_work_ahead();
+        self.0.move_may_go.notify_one();
     }
 }
 

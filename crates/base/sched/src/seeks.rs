@@ -15,6 +15,8 @@ const MOST_BYTES_PER_S: f64 = 400e6;
 const SAMPLES: usize = 8;
 /// The second quickest counts: clients delay many reads, and the drive's cache may have one.
 const COUNTED: usize = 1;
+/// No other background work has the disk meanwhile, so samples that show nothing end after this long.
+const PATIENCE: Duration = Duration::from_millis(500);
 /// It doubles for as long as the finding stays the same.
 const PAUSE: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_mins(2);
 
@@ -40,6 +42,10 @@ pub fn judge(samples: impl Iterator<Item = SeekSample>) -> Finding {
         following.push(sample.following);
         if elsewhere.iter().filter(|took| **took < SHORTEST_SEEK).count() > COUNTED {
             return Finding::NoSeeks;
+        }
+        let has_sign = elsewhere.iter().zip(&following).any(|(far, near)| *near * 4 < *far);
+        if !has_sign && elsewhere.iter().chain(&following).sum::<Duration>() > PATIENCE {
+            return Finding::Unclear;
         }
     }
     if elsewhere.len() < SAMPLES {
@@ -90,6 +96,14 @@ impl Seeks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_whose_every_read_is_slow_is_not_kept_for_all_the_samples() {
+        let (slow, mut taken) = (Duration::from_millis(200), 0);
+        let samples = std::iter::repeat(SeekSample { elsewhere: slow, following: slow });
+        assert_eq!(judge(samples.inspect(|_| taken += 1)), Finding::Unclear);
+        assert_eq!(taken, 2);
+    }
 
     fn judged(micros: &[(u64, u64)]) -> Finding {
         let samples = micros.iter().cycle().map(|&(elsewhere, following)| SeekSample {

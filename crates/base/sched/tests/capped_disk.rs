@@ -203,3 +203,89 @@ async fn rule_12_a_deadline_raises_the_sweeps_share_and_compaction_does_not_eat_
     let shares = shares(&scheduler, &classes, Duration::from_secs(1)).await;
     assert!((100..115).contains(&shares[0]) && (12..15).contains(&shares[1]), "{shares:?}");
 }
+
+/// A disk of 4 MB/s that serves one turn at a time, with a job's two blocks and many moves at it.
+struct SlowDisk {
+    scheduler: Scheduler,
+    arm: tokio::sync::Mutex<()>,
+}
+
+impl SlowDisk {
+    fn new() -> Self {
+        Self { scheduler: Scheduler::default(), arm: Default::default() }
+    }
+
+    /// The MB that so many workers get through in `time`.
+    async fn work(&self, class: Class, workers: usize, time: Duration) -> f64 {
+        let bytes = Mutex::new(0);
+        let worker = async |_| {
+            loop {
+                let len =
+                    if class == Class::Sweep { self.scheduler.block_bytes() } else { 131_072 };
+                let turn = self.scheduler.turn(class, len).await;
+                let _arm = self.arm.lock().await;
+                for part in turn.parts(len) {
+                    let took = Duration::from_secs_f64(part.len() as f64 / 4e6);
+                    sleep(took).await;
+                    turn.record_transfer(part.len(), took);
+                }
+                *bytes.lock() += len;
+            }
+        };
+        timeout(time, join_all((0..workers).map(worker))).await.ok();
+        bytes.into_inner() as f64 / 1e6
+    }
+
+    /// The part of the disk that `class` gets beside a sweep.
+    async fn part_beside_sweep(&self, class: Class, time: Duration) -> f64 {
+        let (swept, other) =
+            tokio::join!(self.work(Class::Sweep, 2, time), self.work(class, 20, time));
+        assert!(swept + other > 3.9 * time.as_secs_f64(), "the disk stood idle");
+        other / (swept + other)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_12_moves_get_an_eighth_beside_a_job_and_no_other_rebuild_yields() {
+    let (disk, minute) = (SlowDisk::new(), Duration::from_mins(1));
+    let job = disk.scheduler.go_before_moves();
+    let part = disk.part_beside_sweep(Class::Move, minute).await;
+    assert!((0.12..0.14).contains(&part), "{part}");
+    assert!(disk.part_beside_sweep(Class::Rebuild, minute).await > 0.4);
+    drop(job);
+    assert!(disk.part_beside_sweep(Class::Move, minute).await > 0.4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn moves_go_on_beside_a_job_that_is_stuck() {
+    let disk = SlowDisk::new();
+    let _job = disk.scheduler.go_before_moves();
+    let turns = disk.work(Class::Move, 20, Duration::from_mins(1)).await / 0.131_072;
+    assert_eq!(turns.round(), 60.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn endless_jobs_delay_each_rebuild_by_an_hour_at_most() {
+    let disk = SlowDisk::new();
+    let _job = disk.scheduler.go_before_moves();
+    for _rebuild in 0..2 {
+        assert!(disk.part_beside_sweep(Class::Move, Duration::from_mins(59)).await < 0.14);
+        disk.part_beside_sweep(Class::Move, Duration::from_mins(15)).await;
+        assert!(disk.part_beside_sweep(Class::Move, Duration::from_mins(1)).await > 0.4);
+        sleep(Duration::from_hours(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_are_short_on_a_slow_disk_and_soon_large_on_a_quick_one() {
+    let disk = SlowDisk::new();
+    disk.work(Class::Sweep, 2, Duration::from_secs(10)).await;
+    assert_eq!(disk.scheduler.block_bytes(), 256 << 10);
+    for _ in 0..25 {
+        let turn = disk.scheduler.turn(Class::Sweep, 1).await;
+        turn.record_transfer(disk.scheduler.block_bytes(), Duration::from_millis(1));
+    }
+    assert_eq!(disk.scheduler.block_bytes(), 4 << 20);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(disk.scheduler.block_bytes(), 256 << 10);
+}

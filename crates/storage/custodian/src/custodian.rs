@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use keyfall_proto::view::{ClusterView, Steering, changes};
 use keyfall_types::TenantId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::compact::Compaction;
+use crate::head_start::HeadStarts;
 use crate::opener::Opener;
 use crate::prefetch::Prefetch;
 use crate::progress::set_need_of_rebuilds;
@@ -62,11 +63,15 @@ async fn follow_jobs(all: Arc<AllSweeps>) {
     let mut seen: [Arc<ClusterView>; 2] = Default::default();
     let mut sweeps = BTreeMap::<TenantId, (Arc<Sweep>, AbortOnDropHandle<()>)>::new();
     let mut judged_at: Option<Instant> = None;
+    let mut head_starts = HeadStarts::new();
     loop {
         let now = [&mut fenced_views, &mut views].map(|views| views.borrow_and_update().clone());
         let pairs = seen.iter().zip(&now);
         let changed = pairs.flat_map(|(old, new)| changes(&old.tenants, &new.tenants));
         let mut changed: BTreeSet<_> = changed.map(|(tenant, _)| *tenant).collect();
+        changed.extend(head_starts.end_those_due(&now[1]));
+        // It begins with the newest view, since the fence is the first step to wait for the disk.
+        head_starts.begin([&seen[1], &now[1]], &changed, store, &all.blocks);
         let lacks_keys = now[1].is_denied_keys(member.me());
         if lacks_keys != seen[1].is_denied_keys(member.me()) {
             changed.extend(sweeps.keys());
@@ -78,13 +83,14 @@ async fn follow_jobs(all: Arc<AllSweeps>) {
             if let Some(((sweep, _), (orders, steering))) = sweeps.get(&tenant).zip(orders.as_ref())
                 && sweep.orders().job.id == orders.job.id
             {
-                sweep.give_orders(orders.clone(), *steering);
+                sweep.give_orders(orders.clone(), *steering, head_starts.rank(tenant, &orders.job));
                 continue;
             }
             sweeps.remove(&tenant);
             all.reports.hide(member, tenant);
             if let Some((orders, steering)) = orders {
-                let sweep = Sweep::new(all.clone(), tenant, orders, steering);
+                let rank = head_starts.rank(tenant, &orders.job);
+                let sweep = Sweep::new(all.clone(), tenant, orders, steering, rank);
                 let task = tokio::spawn(member.scheduler().run(sweep.task()));
                 sweeps.insert(tenant, (sweep, AbortOnDropHandle::new(task)));
             }
@@ -94,8 +100,10 @@ async fn follow_jobs(all: Arc<AllSweeps>) {
             set_need_of_rebuilds(member, sweeps.values().map(|(sweep, _)| sweep));
             judged_at = (!sweeps.is_empty()).then(Instant::now);
         }
+        let next_end = head_starts.next_end();
         tokio::select! {
             biased;
+            () = sleep_until(next_end.unwrap_or_else(Instant::now)), if next_end.is_some() => {}
             () = sleep(JUDGE_NEED_EVERY), if !sweeps.is_empty() => {}
             _ = fenced_views.changed() => {}
             _ = views.changed() => {}

@@ -8,6 +8,7 @@
 mod buffers;
 mod compact;
 mod custodian;
+mod head_start;
 mod opener;
 mod plan;
 mod prefetch;

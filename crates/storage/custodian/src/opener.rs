@@ -16,6 +16,7 @@ use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::operator::GetHoldings;
 use keyfall_proto::store::{OpenSealed, ReadChunk, ReadSealed, StoreError};
 use keyfall_proto::view::KeyState;
+use keyfall_sched::Class;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
@@ -263,7 +264,12 @@ impl Opener {
     /// Copies for a peer, each opened first, and sealed again under the active key if its own is revoked.
     /// An evicted node gets no keys, so it leaves that to the peer.
     pub async fn export(&self, copies: Vec<(GroupId, ChunkId)>) -> Copies {
-        let reads = self.store.read_together(&copies).await;
+        self.export_as(Class::Rebuild, copies).await
+    }
+
+    /// A move may get only the first of them.
+    pub async fn export_as(&self, class: Class, copies: Vec<(GroupId, ChunkId)>) -> Copies {
+        let reads = self.store.read_together(class, &copies).await;
         let places: Vec<_> = reads.iter().map(|read| Some(read.as_ref().ok()?.1)).collect();
         let records = Vec::from_iter(reads.into_iter().map(|read| read.map(|(record, _)| record)));
         if self.member.is_denied_keys() {

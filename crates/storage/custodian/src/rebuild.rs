@@ -41,6 +41,7 @@ impl Opener {
         &self,
         shard: ShardId,
         chunks: &[&[Record]],
+        class: Class,
     ) -> Result<Vec<Option<Record>>, StoreError> {
         let refused = |error: KeyError| StoreError::Key(error.to_string());
         let numbered = chunks.iter().enumerate();
@@ -69,7 +70,7 @@ impl Opener {
         let rebuild_all = async {
             let mut rebuilt = Vec::new();
             for sources in sources {
-                rebuilt.push(self.rebuild_one(shard, &sources).await);
+                rebuilt.push(self.rebuild_one(shard, &sources, class).await);
             }
             rebuilt
         };
@@ -94,7 +95,12 @@ impl Opener {
         matches!(keys.as_deref(), Ok([Some(Err(KeyError::Lost(())))]))
     }
 
-    async fn rebuild_one(&self, shard: ShardId, sources: &[Source<'_>]) -> Option<Record> {
+    async fn rebuild_one(
+        &self,
+        shard: ShardId,
+        sources: &[Source<'_>],
+        class: Class,
+    ) -> Option<Record> {
         let Source { header, key, .. } = template(sources)?;
         let mut decoder = Decoder::new(header.chunk, shard.code());
         for source in sources {
@@ -103,7 +109,7 @@ impl Opener {
         }
         // Decoding is paced by the bytes that were fetched for it (rule 12).
         let bytes = sources.iter().map(|source| source.body.len()).sum();
-        let turn = self.store.scheduler().turn(Class::Rebuild, bytes).await;
+        let turn = self.store.scheduler().turn(class, bytes).await;
         let decoder = Arc::new(decoder);
         let lent = Arc::downgrade(&decoder);
         let decode = move || {

@@ -181,6 +181,9 @@ impl Rewriter {
         }
         while !rest.is_empty() {
             let (mut reservation, has_waited) = self.reserve(&rest, steered).await?;
+            // Not while it waits for space, which a move off this disk may bring.
+            let scheduler = self.opener.store.scheduler();
+            let _first = steered.goes_before_moves().then(|| scheduler.go_before_moves());
             let part = take_part(&mut rest, reservation.bytes);
             let Amount { bytes, copies } = amount_of(part.iter().flat_map(|s| &s.listing.copies));
             let output = self.opener.store.create_output(key, bytes as usize, copies as usize);

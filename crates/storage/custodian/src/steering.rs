@@ -75,6 +75,11 @@ impl Steered {
         self.blocks.as_ref().is_some_and(|lane| lane.serves_more_urgent(*self.rank.borrow()))
     }
 
+    /// Nobody is in a hurry for a routine job, or for one under a limit.
+    pub fn goes_before_moves(&self) -> bool {
+        self.blocks.is_some() && !self.rank.borrow().is_routine && self.limit_of_pass().is_none()
+    }
+
     pub fn waits_for_space(&self) -> bool {
         Arc::strong_count(&self.awaiting_space) > 1
     }

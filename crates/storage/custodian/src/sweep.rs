@@ -59,14 +59,12 @@ pub struct Orders {
     pub revoked: BTreeSet<KeyVersion>,
 }
 
-impl Orders {
-    fn rank(&self) -> Rank {
-        Rank {
-            deadline: self.job.own_deadline(),
-            order: self.job.order_number(),
-            is_routine: self.job.is_routine,
-        }
-    }
+pub fn rank_of(job: &Job) -> Rank {
+    Rank { deadline: job.own_deadline(), order: job.order_number(), is_routine: job.is_routine }
+}
+
+pub fn is_small(amount: Amount) -> bool {
+    amount.bytes <= SMALL_JOB.bytes && amount.copies <= SMALL_JOB.copies
 }
 
 /// What the sweeps of a node share.
@@ -80,7 +78,7 @@ pub struct AllSweeps {
     large_runs: Lane,
     limited_runs: Lane,
     /// The scheduler serves a class in the order of arrival, so no more blocks ask it than it serves at once.
-    blocks: Lane,
+    pub blocks: Lane,
 }
 
 impl AllSweeps {
@@ -204,9 +202,10 @@ impl Sweep {
         tenant: TenantId,
         orders: Orders,
         steering: Steering,
+        rank: Rank,
     ) -> Arc<Self> {
         let (steering, counts) = (watch::Sender::new(steering), all.reports.counts.clone());
-        let (rank, blocks) = (watch::Sender::new(orders.rank()), Some(all.blocks.clone()));
+        let (rank, blocks) = (watch::Sender::new(rank), Some(all.blocks.clone()));
         let steered = Steered { steering, rank, blocks, counts, ..Steered::default() };
         let (orders, (pass, state)) = (watch::Sender::new(orders), Default::default());
         let began = all.rewriter.opener.member.view().revision;
@@ -230,8 +229,7 @@ impl Sweep {
         self.orders.borrow().clone()
     }
 
-    pub fn give_orders(&self, orders: Orders, steering: Steering) {
-        let rank = orders.rank();
+    pub fn give_orders(&self, orders: Orders, steering: Steering, rank: Rank) {
         self.steered.rank.send_if_modified(|old| std::mem::replace(old, rank) != rank);
         self.orders.send_if_modified(|old| std::mem::replace(old, orders.clone()) != orders);
         self.steered.steering.send_if_modified(|old| std::mem::replace(old, steering) != steering);
@@ -531,8 +529,7 @@ impl Sweep {
             || pass.ordered_at.is_none_or(|at| at.elapsed() > ORDER_HOLDS_FOR)
         {
             let (mut segments, view) = (self.segments_left(), self.opener().member.view());
-            let left = live_amount(&segments);
-            pass.is_small = left.bytes <= SMALL_JOB.bytes && left.copies <= SMALL_JOB.copies;
+            pass.is_small = is_small(live_amount(&segments));
             segments.retain(|s| s.phase == Phase::Sealed && !s.name.is_foreign(&view));
             segments.retain(|s| !pass.tried.contains(&s.name.id));
             (pass.untried, pass.ordered_at) =
@@ -624,6 +621,6 @@ pub fn holdings(store: &Store, tenant: TenantId, free_bytes: u64) -> Holdings {
     Holdings { bytes, copies, free_bytes_needed, free_bytes }
 }
 
-fn live_amount(segments: &[SegmentInfo]) -> Amount {
+pub fn live_amount(segments: &[SegmentInfo]) -> Amount {
     segments.iter().map(|s| Amount { bytes: s.live_bytes, copies: s.live_copies }).sum()
 }

@@ -81,10 +81,6 @@ impl<'a> BulkCopy<'a> {
     }
 
     async fn fetch(&self, peer: NodeId, batch: Vec<Content>) -> Result<(), RepairError> {
-        let _place = match self.tenants {
-            None => Some(self.repair.precedence.give_way().await),
-            Some(_) => None,
-        };
         self.repair.copy_from(peer, self.group, &batch, Admission::Repair).await?;
         let mut in_flight = self.in_flight.lock();
         batch.iter().for_each(|content| _ = in_flight.remove(&content.chunk));

@@ -7,6 +7,7 @@ use keyfall_custodian::Copies;
 use keyfall_net::RpcError;
 use keyfall_proto::chunk::Record;
 use keyfall_proto::store::StoreError;
+use keyfall_sched::Class;
 use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 use tokio::time::Instant;
@@ -41,6 +42,16 @@ impl FetchSize {
 }
 
 impl Repair {
+    /// A handle whose fetches yield to jobs, here and at their sources.
+    pub(crate) fn for_fill(&self) -> Self {
+        Self { class: Class::Move, ..self.clone() }
+    }
+
+    /// Asked for each batch, since a further member may die during a fill.
+    pub(crate) fn class_in(&self, group: GroupId) -> Class {
+        if self.member.view().bears_further_loss(group) { self.class } else { Class::Rebuild }
+    }
+
     /// On success this node has its own shard of each of `wanted` that `peer` has, except those that
     /// are returned: the peer's copies of them are damaged or have another digest, or too few other
     /// shards were to be had, or their key is lost.
@@ -65,7 +76,9 @@ impl Repair {
         let (mut rest, mut withheld) =
             (&wanted[..], Vec::from_iter(in_vain.iter().map(|it| it.chunk)));
         while !rest.is_empty() {
-            let (_turn, view) = (self.fetches.acquire().await, self.member.view());
+            let is_move = self.class_in(group) == Class::Move;
+            let fetches = if is_move { &self.fetches_of_moves } else { &self.fetches };
+            let (_turn, view) = (fetches.acquire().await, self.member.view());
             let obtainer = Obtainer::new(self, &view, group, admission)?;
             if obtainer.is_hopeless(peer) {
                 withheld.extend(rest.iter().map(|wanted| wanted.chunk));
@@ -89,7 +102,8 @@ impl Repair {
     ) -> Result<Vec<Result<Record, StoreError>>, RpcError> {
         let (asked, began) = (wanted.len().min(self.fetch_size.0.load(Relaxed)), Instant::now());
         let chunks = wanted[..asked].iter().map(|wanted| wanted.chunk).collect();
-        let records = self.net.call(peer, FetchCopies { group, chunks }, SLOW_CALL).await;
+        let is_move = self.class_in(group) == Class::Move;
+        let records = self.net.call(peer, FetchCopies { group, chunks, is_move }, SLOW_CALL).await;
         if matches!(records, Ok(_) | Err(RpcError::Timeout)) {
             self.fetch_size.note(asked, began.elapsed());
         }

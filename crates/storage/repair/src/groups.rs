@@ -49,7 +49,7 @@ struct GroupTask {
 
 impl Task for GroupTask {
     const NAME: &'static str = "group";
-    const CLASS: Class = Class::Rebuild;
+    const CLASS: Class = Class::Move;
     const RETRY: Backoff = Backoff::between(FIRST_RETRY, SLOWEST_RETRY);
     type Error = RepairError;
 
@@ -84,11 +84,11 @@ impl Task for GroupTask {
                 (self.until_comparison, self.is_due) = (FIRST_COMPARISON_WITHIN, false);
                 let before = repair.store.summary(id);
                 let stuck = self.stuck.filter(|(epoch, _)| *epoch == group.epoch);
-                let began = Instant::now();
+                let (began, filler) = (Instant::now(), repair.for_fill());
                 let filled = tokio::select! {
                     biased;
                     never = repair.time_fill(id, group.epoch) => match never {},
-                    filled = repair.fill(id, group, stuck.map(|(_, since)| since)) => filled,
+                    filled = filler.fill(id, group, stuck.map(|(_, since)| since)) => filled,
                 };
                 let failure = filled.as_ref().err().filter(|_| repair.store.summary(id) == before);
                 self.stuck = failure.map(|_| stuck.unwrap_or((group.epoch, began)));

@@ -43,6 +43,7 @@ use keyfall_net::{Net, RpcError};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::store::StoreError;
+use keyfall_sched::Class;
 use keyfall_store::Store;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 use parking_lot::Mutex;
@@ -52,7 +53,7 @@ use tokio::sync::Semaphore;
 const QUICK_CALL: Duration = Duration::from_secs(3);
 /// For calls that wait on a paced disk.
 const SLOW_CALL: Duration = Duration::from_secs(30);
-/// Batches of records that are on their way to this node at one time.
+/// Batches of records that are on their way to this node at one time, for moves and for all else.
 const MAX_FETCHES: usize = 6;
 
 #[derive(Debug, thiserror::Error)]
@@ -90,11 +91,14 @@ pub struct Repair {
     store: Store,
     opener: Opener,
     catalog: Catalog,
+    /// Of this handle's fetches. See [`Repair::for_fill`].
+    class: Class,
     fetches: Arc<Semaphore>,
+    /// Apart, so that no other fetch waits behind one that yields to a job.
+    fetches_of_moves: Arc<Semaphore>,
     fetch_size: Arc<copy::FetchSize>,
     unopened: Arc<unopened::Unopened>,
     undecodable: Arc<undecodable::Undecodable>,
-    precedence: Arc<shares::Precedence>,
     /// This node's disk may have forgotten writes to these (rule 11).
     groups_at_start: Arc<[GroupId]>,
     /// The groups that it has compared with all their witnesses since.
@@ -106,22 +110,23 @@ type TakeUnused = dyn Fn() -> Vec<(ChunkRef, Owner)> + Send + Sync;
 impl Repair {
     /// Starts answering peers. The node's own repairs need [`Repair::run`] as well.
     pub fn new(net: Net, member: Member, store: Store, opener: Opener, catalog: Catalog) -> Self {
-        let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
+        let [fetches, fetches_of_moves] = [MAX_FETCHES; 2].map(|it| Arc::new(Semaphore::new(it)));
         let view = member.view();
         let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(net.me()));
         let groups_at_start = kept.map(|(id, _)| *id).collect();
-        let (fetch_size, unopened, undecodable, precedence, recovered) = Default::default();
+        let (fetch_size, unopened, undecodable, recovered) = Default::default();
         let repair = Self {
             net,
             member,
             store,
             opener,
             catalog,
+            class: Class::Rebuild,
             fetches,
+            fetches_of_moves,
             fetch_size,
             unopened,
             undecodable,
-            precedence,
             groups_at_start,
             recovered,
         };

@@ -162,7 +162,11 @@ impl<'a> Obtainer<'a> {
         }
         if !decodable.is_empty() {
             let sources = Vec::from_iter(decodable.iter().map(|chunk| &chunk.records[..]));
-            let rebuilt = self.repair.opener.rebuild(self.shard, &sources).await?;
+            let rebuilt = self
+                .repair
+                .opener
+                .rebuild(self.shard, &sources, self.repair.class_in(self.id))
+                .await?;
             for (chunk, record) in decodable.into_iter().zip(rebuilt) {
                 match record {
                     Some(record) => ready.push(record),
@@ -185,8 +189,12 @@ impl<'a> Obtainer<'a> {
         let kept = self.not_displaceable(records.iter().map(|record| record.header.chunk)).await;
         // A sound copy may have come meanwhile, and only its range's word may remove that.
         let is_wanted = |chunk| !store.has(self.id, chunk) && !kept.contains(&chunk);
+        let class = self.repair.class_in(self.id);
         let admit = |record| async {
-            store.admit(record, self.admission).await.map(|()| self.repair.note_fetched(self.id))
+            store
+                .admit_as(class, record, self.admission)
+                .await
+                .map(|()| self.repair.note_fetched(self.id))
         };
         let wanted = Vec::from_iter(records.into_iter().filter(|it| is_wanted(it.header.chunk.id)));
         try_join_all(wanted.into_iter().map(admit)).await?;

@@ -6,6 +6,7 @@ use futures::{StreamExt, stream};
 use keyfall_custodian::Copies;
 use keyfall_net::{Peer, Request};
 use keyfall_proto::store::{MendCopies, StoreError};
+use keyfall_sched::Class;
 
 use crate::Repair;
 use crate::copy::BYTES_PER_FETCH;
@@ -89,7 +90,7 @@ impl Repair {
         Ok(Comparison { slices, has_unread_segments, start, has_recovered })
     }
 
-    async fn export(&self, FetchCopies { group, chunks }: FetchCopies) -> Copies {
+    async fn export(&self, FetchCopies { group, chunks, is_move }: FetchCopies) -> Copies {
         let mut bytes = 0;
         let fitting = chunks.into_iter().take_while(|chunk| {
             let fits = bytes < BYTES_PER_FETCH;
@@ -97,7 +98,9 @@ impl Repair {
             bytes += self.store.entry(group, *chunk).map_or(ABSENT_COPY_BYTES, |it| it.bytes());
             fits
         });
-        let copies = self.opener.export(fitting.map(|chunk| (group, chunk)).collect()).await;
+        let class = if is_move { Class::Move } else { Class::Rebuild };
+        let copies =
+            self.opener.export_as(class, fitting.map(|chunk| (group, chunk)).collect()).await;
         self.unopened.note(group, &copies.unopened);
         copies
     }

@@ -3,7 +3,6 @@
 //! This only saves time. A job's survey asks the deputy about each chunk (rule 4).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -12,58 +11,16 @@ use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{ClusterView, Group};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_types::{Backoff, GroupId, NodeId, Revision, TenantId};
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::bulk::BulkCopy;
 use crate::wire::{MeasureShares, ShedShares};
-use crate::{MAX_FETCHES, Repair, RepairError, SLOW_CALL};
+use crate::{Repair, RepairError, SLOW_CALL};
 
 /// Small shares go together, since each batch costs its sources a pass over their indexes.
 const LEAST_BATCH_BYTES: u64 = 16 << 20;
-/// Between two fetches of whole groups while a share is fetched. Control would abort a move that
-/// made none.
-const PAUSE_FOR_SHARES: Duration = Duration::from_secs(1);
 
 pub type Sizes = BTreeMap<TenantId, u64>;
-
-/// Lets shares go before the rest of any group.
-pub(crate) struct Precedence {
-    fetching: AtomicUsize,
-    /// The fetches of whole groups queue here, so that a share finds only a few ahead of it.
-    others: Semaphore,
-    trickle: Mutex<()>,
-}
-
-impl Default for Precedence {
-    fn default() -> Self {
-        Self { fetching: 0.into(), others: Semaphore::new(MAX_FETCHES), trickle: Mutex::default() }
-    }
-}
-
-struct Fetching<'a>(&'a Precedence);
-
-impl Precedence {
-    pub async fn give_way(&self) -> SemaphorePermit<'_> {
-        let place = self.others.acquire().await.expect("it is never closed");
-        let _turn = self.trickle.lock().await;
-        if self.fetching.load(Relaxed) > 0 {
-            sleep(PAUSE_FOR_SHARES).await;
-        }
-        place
-    }
-
-    fn claim(&self) -> Fetching<'_> {
-        self.fetching.fetch_add(1, Relaxed);
-        Fetching(self)
-    }
-}
-
-impl Drop for Fetching<'_> {
-    fn drop(&mut self) {
-        self.0.fetching.fetch_sub(1, Relaxed);
-    }
-}
 
 /// What a view asks of this node.
 #[derive(Default)]
@@ -189,7 +146,6 @@ impl Repair {
             rest = &rest[batch.len()..];
             let bytes: u64 = batch.iter().map(|(_, bytes)| bytes).sum();
             let tenants = BTreeSet::from_iter(batch.iter().map(|(id, _)| *id));
-            let _first = (!tenants.is_subset(fetched)).then(|| self.precedence.claim());
             let copied = match bytes <= room {
                 true => self.copy_shares(&groups, &tenants).await,
                 // A part of it would take clients' space, and gain the job nothing.

@@ -126,6 +126,9 @@ pub struct DropCondemned {
 pub struct FetchCopies {
     pub group: GroupId,
     pub chunks: Vec<ChunkId>,
+    /// Its reads yield to jobs.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub is_move: bool,
 }
 
 /// From a former member: answered `true` once the peer has taken all the live chunks that the

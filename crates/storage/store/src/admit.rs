@@ -22,14 +22,26 @@ const EPOCH_TIMEOUT: Duration = Duration::from_secs(5);
 impl Store {
     /// Stores a record from outside, in place of any earlier copy. Returns once it is synced.
     pub async fn admit(&self, record: Record, admission: Admission) -> Result<(), StoreError> {
+        self.admit_as(Class::Rebuild, record, admission).await
+    }
+
+    /// A record that is not a client's takes a turn of `class`.
+    pub async fn admit_as(
+        &self,
+        class: Class,
+        record: Record,
+        admission: Admission,
+    ) -> Result<(), StoreError> {
         let head = Head::new(record.header, &record.ciphertext);
         if !head.is_within_limits() {
             return Err(StoreError::Invalid("its chunk or its object's name is too long".into()));
         }
         let (bytes, is_client) = (head.record_len(), matches!(admission, Admission::Write { .. }));
+        let _first =
+            (!is_client && class != Class::Move).then(|| self.0.scheduler.go_before_moves());
         if !is_client {
             // Not held while it waits for its sync, or few records would share one.
-            self.0.scheduler.turn(Class::Rebuild, bytes).await;
+            self.0.scheduler.turn(class, bytes).await;
         }
         let need = self.need_of(&head.header.chunk, admission);
         let from_outside =

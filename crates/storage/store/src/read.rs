@@ -28,6 +28,14 @@ pub enum Reader {
     Client,
     /// Paced, and past the page cache (rule 12).
     Repair,
+    /// The same, but it yields to jobs.
+    Move,
+}
+
+impl Reader {
+    fn class(self) -> Class {
+        if self == Self::Move { Class::Move } else { Class::Rebuild }
+    }
 }
 
 fn parse(mut bytes: BytesMut, entry: &Entry, hiding: Hiding) -> Option<Record> {
@@ -98,11 +106,12 @@ impl Shared {
 
     async fn read_direct(
         self: &Arc<Self>,
+        class: Class,
         name: SegmentName,
         offset: u32,
         len: usize,
     ) -> io::Result<BytesMut> {
-        let turn = self.scheduler.turn(Class::Rebuild, len).await;
+        let turn = self.scheduler.turn(class, len).await;
         self.run(Queue::Background, move |shared| {
             // A single record is too small to wait for the disk to be free of blocks.
             let _turn = turn;
@@ -139,12 +148,14 @@ impl Store {
             }
             let read = match reader {
                 Reader::Client => self.0.read_cached(name, entry).await,
-                Reader::Repair => self.0.read_direct(name, entry.offset, entry.bytes()).await,
+                Reader::Repair | Reader::Move => {
+                    self.0.read_direct(reader.class(), name, entry.offset, entry.bytes()).await
+                }
             };
             match read.map(|bytes| parse(bytes, &entry, self.hiding(name))) {
                 Ok(Some(record)) => {
                     // The page cache may have what the disk has lost.
-                    if damage.is_some() && reader == Reader::Repair {
+                    if damage.is_some() && reader != Reader::Client {
                         self.0.inventory.lock().mark(group, chunk, entry.place(), None);
                     }
                     return Ok((record, entry.place()));
@@ -175,7 +186,7 @@ impl Store {
             if name.is_foreign(&self.0.member.view()) {
                 return Err(StoreError::Key("control does not know the key of this copy".into()));
             }
-            let read = self.0.read_direct(name, entry.offset, entry.bytes()).await;
+            let read = self.0.read_direct(Class::Rebuild, name, entry.offset, entry.bytes()).await;
             if self.is_at(group, chunk, entry.place()) {
                 let record = parse(read.map_err(store_error)?, &entry, self.hiding(name));
                 return Ok(record.is_none() || damage == Some(Damage::DoesNotOpen));
@@ -198,7 +209,12 @@ impl Store {
     pub async fn header(&self, group: GroupId, chunk: ChunkId) -> Result<RecordHeader, StoreError> {
         loop {
             let (entry, name, _) = self.0.locate(group, chunk, Reader::Repair)?;
-            let read = self.0.read_direct(name, entry.offset, entry.bytes().min(MAX_HEAD_BYTES));
+            let read = self.0.read_direct(
+                Class::Rebuild,
+                name,
+                entry.offset,
+                entry.bytes().min(MAX_HEAD_BYTES),
+            );
             let error =
                 match read.await.map(|bytes| Head::parse(&bytes, entry.place(), self.hiding(name)))
                 {

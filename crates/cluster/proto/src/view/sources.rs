@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyfall_types::NodeId;
+use keyfall_types::{GroupId, NodeId};
 
 use super::{ClusterView, Group, Move};
 
@@ -16,6 +16,17 @@ impl ClusterView {
     pub fn is_quick_source(&self, node: NodeId) -> bool {
         let condition = self.condition(node);
         self.is_fit(node) && !condition.behind && condition.limp.is_none()
+    }
+
+    /// Whether every chunk that has reached all the group's sound members would outlast one more of them.
+    pub fn bears_further_loss(&self, id: GroupId) -> bool {
+        self.group_containing(id).is_some_and(|(id, group)| {
+            let is_sound = |node: &NodeId| {
+                let condition = self.condition(*node);
+                !condition.sick && !condition.groups_short.contains(&id)
+            };
+            self.witnesses_up(group).filter(is_sound).count() > group.code().needed()
+        })
     }
 
     /// Whether a fill of the group asks this member, and waits for it.

@@ -186,7 +186,7 @@ async fn copies_that_are_read_across_gaps_keep_no_gap_in_memory() {
     let mut copies = Vec::from_iter(chunks.iter().map(|chunk| (GROUP, chunk.id)));
     copies.sort_by_key(|(group, chunk)| node.store.entry(*group, *chunk).unwrap().place());
     let (few, before) = (Vec::from_iter(copies.into_iter().step_by(20)), node.disk.reads());
-    let reads = node.store.read_together(&few).await;
+    let reads = node.store.read_together(keyfall_sched::Class::Rebuild, &few).await;
     assert_eq!((reads.len(), node.disk.reads() - before), (10, 1));
     assert!(reads.iter().all(|read| read.as_ref().unwrap().0.ciphertext.is_unique()));
 }

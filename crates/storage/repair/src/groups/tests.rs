@@ -240,3 +240,43 @@ async fn a_target_reports_its_copies_and_how_long_it_has_waited_for_the_next() {
     sleep(SLOW_CALL * 10).await;
     assert!(control.load().fills.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_yields_to_jobs_only_while_its_group_bears_a_further_loss() {
+    let ((repair, control, network), (donor, ..)) = (start().await, start().await);
+    let chunk = store_one_chunk(&donor).await;
+    let entry = donor.store.entry(GROUP, chunk).unwrap();
+    let (source, asked) = (network.join(NodeId(2), Role::Storage), watch::Sender::new(Vec::new()));
+    source.handle(|_, _: CompareCopies| async {
+        let slices = vec![1];
+        Ok(Comparison { slices, has_unread_segments: false, start: None, has_recovered: true })
+    });
+    source.handle(move |_, _: LocateCopies| async move {
+        let (content, place) = (entry.into(), entry.place());
+        vec![LocatedCopy { content, place, bytes: 5, is_revoked: false }]
+    });
+    let seen = asked.clone();
+    source.handle(move |_, FetchCopies { is_move, .. }| {
+        seen.send_modify(|seen| seen.push(is_move));
+        async { vec![Err(StoreError::NotHere)].into() }
+    });
+    let mut view = ClusterView::clone(&repair.member.view());
+    let moving = Some(Move { from: NodeId(4), to: ME });
+    view.groups[&GROUP] = Group { moving, ..group(2, [2, 3, 4]) };
+    view.nodes[&NodeId(4)].up = false;
+    control.set_view(view.clone()).await.unwrap();
+    let tenants = BTreeSet::from([TENANT]);
+    let share = BulkCopy::of_shares(&repair, GROUP, &tenants);
+    share.take_from(NodeId(2), GroupEpoch(2)).await.unwrap();
+    assert_eq!(asked.send_replace(Vec::new()), [false]);
+
+    tokio::spawn(repair.clone().tend(GROUP));
+    for (is_third_up, is_third_sick) in [(true, false), (false, false), (true, true), (true, false)]
+    {
+        view.nodes[&NodeId(3)].up = is_third_up;
+        view.conditions.entry(NodeId(3)).or_default().sick = is_third_sick;
+        control.set_view(view.clone()).await.unwrap();
+        sleep(SLOW_CALL).await;
+        assert_eq!(asked.send_replace(Vec::new()).last(), Some(&(is_third_up && !is_third_sick)));
+    }
+}

@@ -541,8 +541,11 @@ async fn a_rebuild_on_a_disk_that_hangs_gives_up_its_keys_at_a_revocation() {
     let (shards, target) = (rig.shards(1, 1000, 1), &rig.nodes[&node(5)]);
     target.disk.hold_jobs();
     let sources = [&shards[..3]];
-    let mut rebuild =
-        std::pin::pin!(target.repair.opener.rebuild(shards[5].header.shard, &sources));
+    let mut rebuild = std::pin::pin!(target.repair.opener.rebuild(
+        shards[5].header.shard,
+        &sources,
+        keyfall_sched::Class::Rebuild
+    ));
     assert!(tokio::time::timeout(Duration::from_mins(1), &mut rebuild).await.is_err());
     let tenants = FakeKeyService::view(&[], TENANT, 2).tenants;
     target.control.publish(ClusterView { tenants, ..rig.view.clone() });

@@ -1,6 +1,7 @@
 //! Reads many copies for a peer, and those that lie side by side in one transfer.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use futures::{StreamExt, stream};
@@ -9,6 +10,7 @@ use keyfall_proto::chunk::Record;
 use keyfall_proto::store::StoreError;
 use keyfall_sched::Class;
 use keyfall_types::{ChunkId, GroupId};
+use tokio::time::Instant;
 
 use super::{Reader, parse};
 use crate::bulk::{Block, MAX_GAP_BYTES};
@@ -17,7 +19,10 @@ use crate::format::window::aligned_bytes;
 use crate::format::{Place, SegmentName};
 use crate::store::Store;
 
-const READS_AT_ONCE: usize = 4;
+/// A fill has several fetches under way, and each waits behind the reads of all the others.
+const READS_AT_ONCE: usize = 2;
+/// Beside a job, all that a move asks for could take longer than its call may.
+const MOVE_READS_FOR: Duration = Duration::from_secs(2);
 
 type Read = Result<(Record, Place), StoreError>;
 
@@ -30,9 +35,15 @@ struct Run {
 }
 
 impl Store {
-    /// As [`Self::read_placed`] would for a repair, copy by copy.
-    pub async fn read_together(&self, copies: &[(GroupId, ChunkId)]) -> Vec<Read> {
-        let reads = stream::iter(self.runs(copies)).map(|run| self.read_run(run));
+    /// As [`Self::read_placed`] would for a repair, copy by copy. A move may get only the first ones.
+    pub async fn read_together(&self, class: Class, copies: &[(GroupId, ChunkId)]) -> Vec<Read> {
+        let (is_move, began) = (class == Class::Move, Instant::now());
+        let _first = (!is_move).then(|| self.0.scheduler.go_before_moves());
+        let reader = if is_move { Reader::Move } else { Reader::Repair };
+        let runs = self.runs(copies).into_iter().enumerate();
+        let runs =
+            runs.take_while(|(at, _)| !is_move || *at == 0 || began.elapsed() < MOVE_READS_FOR);
+        let reads = stream::iter(runs).boxed().map(|(_, run)| self.read_run(run, reader));
         reads.buffered(READS_AT_ONCE).concat().await
     }
 
@@ -66,10 +77,10 @@ impl Store {
     }
 
     /// A copy that the transfer does not give is read again by itself, which judges it.
-    async fn read_run(&self, Run { copies, entries, segment }: Run) -> Vec<Read> {
+    async fn read_run(&self, Run { copies, entries, segment }: Run, reader: Reader) -> Vec<Read> {
         let mut records = Vec::new();
         if let (Some(name), [first, .., last]) = (segment, &entries[..])
-            && let Ok(mut rest) = self.read_span(name, first, last).await
+            && let Ok(mut rest) = self.read_span(reader.class(), name, first, last).await
         {
             // A record keeps its whole buffer in memory, and gaps can be a hundred times the records.
             let is_sparse = rest.len() > 2 * entries.iter().map(Entry::bytes).sum::<usize>();
@@ -86,7 +97,7 @@ impl Store {
         for (group, chunk) in copies {
             reads.push(match records.next().flatten() {
                 Some(read) => Ok(read),
-                None => self.read_placed(group, chunk, Reader::Repair).await,
+                None => self.read_placed(group, chunk, reader).await,
             });
         }
         reads
@@ -95,12 +106,13 @@ impl Store {
     /// The bytes from the start of `first`.
     async fn read_span(
         &self,
+        class: Class,
         name: SegmentName,
         first: &Entry,
         last: &Entry,
     ) -> io::Result<BytesMut> {
         let block = Block { copies: 0..0, span: first.offset as usize..last.end() };
-        let turn = self.0.scheduler.turn(Class::Rebuild, block.span.len()).await;
+        let turn = self.0.scheduler.turn(class, block.span.len()).await;
         let store = self.clone();
         let read = self.0.disk.run(Queue::BulkReads, move || {
             let mut bytes = aligned_bytes(block.span.len() + 2 * BLOCK_BYTES);
