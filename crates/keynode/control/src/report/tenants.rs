@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::control::{SweepProgress, SweepTotals};
+use keyfall_proto::control::{NodeLoad, SweepProgress, SweepTotals};
 use keyfall_proto::operator::{
     AccessKeyInfo, KeyChange, KeyInfo, NOTE_KEY_USE_EVERY, NodeSweep, Order, Phase, TenantStatus,
     TenantSummary,
@@ -209,8 +209,13 @@ impl Reporter {
         reports.retain(|(disk, _)| {
             !state.jobs.contains_key(&id) || !state.view.is_evicted(disk.member())
         });
-        let mut nodes =
-            self.node_sweeps(&reports, &sweeping, started_at.unwrap_or_default(), tenant.pace());
+        let mut nodes = self.node_sweeps(
+            id,
+            &reports,
+            &sweeping,
+            started_at.unwrap_or_default(),
+            tenant.pace(),
+        );
         let ended = state.evidence.last_destruction(id).filter(|_| !state.jobs.contains_key(&id));
         if ended.is_some_and(|facts| facts.summed.is_some()) {
             // Each figure is of a whole node.
@@ -331,6 +336,7 @@ impl Reporter {
 
     fn node_sweeps(
         &self,
+        id: TenantId,
         reports: &Reports,
         sweeping: &Sweeps,
         started_at: Timestamp,
@@ -350,14 +356,17 @@ impl Reporter {
             let works = !(unknown || steering.paused || self.seems_down(*node));
             let load = self.loads.get(node).filter(|_| works);
             let mean = rate(progress.bytes_done, self.now.since(started_at));
-            let bytes_per_s = match load.map(|load| load.sweep_bytes_per_s) {
+            // The node's rate is that of all its sweeps together.
+            let own_rate = |load: &NodeLoad| {
+                (load.sweep_bytes_per_s as f64 * self.part_of_disk(id, load)).ceil() as u64
+            };
+            let bytes_per_s = match load.map(|load| own_rate(load)) {
                 // The node's latest measurement may lie between two bursts.
                 Some(0) => mean,
                 // It also counts tries that came to nothing.
                 Some(present) if progress.is_held_up() => present.min(mean),
                 present => present.unwrap_or(0),
             };
-            // The node's rate is that of all its sweeps together.
             let bytes_per_s = bytes_per_s.min(steering.limit_bytes_per_s.unwrap_or(u64::MAX));
             NodeSweep {
                 node: self.name(*node).into(),

@@ -7,6 +7,7 @@ use keyfall_proto::catalog::{ObjectName, Span};
 use keyfall_proto::control::{LackingChunk, NodeLoad, SurveyFinding, SweepProgress, SweepTotals};
 use keyfall_proto::lease::CleanReport;
 use keyfall_proto::operator::{Holdings, NodeChange, Phase, Steer, TenantStatus};
+use keyfall_proto::view::{Job, Tenant};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 
 use crate::world::{KEY_NODES, TENANT, World, finding, order};
@@ -232,6 +233,37 @@ fn an_estimate_counts_the_proof_and_the_wait_for_a_dead_node_and_its_share() {
     let progress = SweepProgress { bytes_done: 30_000_000_000, ..left(10_000_000_000) };
     let sweeps = (11..17).map(|id| (id, 1_000_000_000, progress.clone()));
     assert_eq!(status(&world, sweeps.collect()).seconds_left, Some(10 + copying));
+}
+
+#[test]
+fn the_time_left_counts_the_turns_of_the_jobs_that_share_the_disk() {
+    let seconds = |others: u64, bytes_left: u64, change: fn(&mut Tenant)| {
+        let mut world = sweeping();
+        let mut other = Tenant::clone(&world.state.view.tenants[&TENANT]);
+        change(&mut other);
+        let mut sweeps = vec![(TENANT, left(7000))];
+        for id in (1..=others).map(|number| TenantId(TENANT.0 + number)) {
+            world.state.view.tenants.insert(id, Arc::new(other.clone()));
+            sweeps.push((id, left(bytes_left)));
+        }
+        let load = Arc::new(NodeLoad { sweep_bytes_per_s: 1000, sweeps, ..NodeLoad::default() });
+        let loads = [12, 13].map(|id| (NodeId(id), load.clone())).into_iter().collect();
+        Reporter { loads, ..reporter(&world, Vec::new()) }
+            .tenant_status(TENANT)
+            .seconds_left
+            .unwrap()
+    };
+    fn job(tenant: &mut Tenant) -> &mut Job {
+        tenant.job.as_mut().unwrap()
+    }
+    assert_eq!(
+        [seconds(0, 0, |_| {}), seconds(3, 1000, |_| {}), seconds(3, 99_000, |_| {})],
+        [7, 10, 28]
+    );
+    assert_eq!(seconds(3, 99_000, |it| job(it).order = Some(1)), 14);
+    assert_eq!(seconds(3, 99_000, |it| job(it).time_allowed = Some(Duration::from_hours(1))), 56);
+    assert_eq!(seconds(3, 99_000, |it| job(it).is_routine = true), 8);
+    assert_eq!(seconds(3, 99_000, |it| it.steering.paused = true), 7);
 }
 
 #[test]
