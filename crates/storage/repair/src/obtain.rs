@@ -192,7 +192,7 @@ impl<'a> Obtainer<'a> {
         let class = self.repair.class_in(self.id);
         let admit = |record| async {
             store
-                .admit_as(class, record, self.admission)
+                .admit_if_lacking(self.id, record, self.admission, class)
                 .await
                 .map(|()| self.repair.note_fetched(self.id))
         };

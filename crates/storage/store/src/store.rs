@@ -16,6 +16,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+use crate::admit::Arriving;
 use crate::append::Appenders;
 use crate::data_keys::DataKeys;
 use crate::deleted::watch_for_deleted_files;
@@ -63,6 +64,7 @@ pub(crate) struct Shared {
     pub damage: Notify,
     drop_log: DropLog,
     pub fence_file: Mutex<FenceFile>,
+    pub arriving: Arriving,
     pub growing_fences: tokio::sync::Mutex<()>,
     pub fenced_view: watch::Sender<Arc<ClusterView>>,
 }
@@ -139,6 +141,7 @@ impl Store {
             damage: Notify::new(),
             drop_log: DropLog::default(),
             fence_file: Mutex::new(fence_file),
+            arriving: watch::Sender::default(),
             growing_fences: tokio::sync::Mutex::default(),
             fenced_view: watch::Sender::default(),
             member: member.clone(),

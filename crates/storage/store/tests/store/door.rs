@@ -4,6 +4,7 @@ use keyfall_net::Role;
 use keyfall_net::memory::Network;
 use keyfall_proto::store::{ConfirmCopies, PutCopy, StoreError};
 use keyfall_proto::view::Move;
+use keyfall_sched::Class;
 use keyfall_store::{Admission, SegmentKey};
 use keyfall_types::{GroupEpoch, KeyVersion, NodeId, Revision};
 
@@ -159,4 +160,17 @@ async fn a_write_that_hangs_gives_up_its_data_key_at_a_revocation() {
     assert_eq!(node.store.unplaced_data_keys(), 1);
     assert!(tokio::time::timeout(patience, node.control.set_view(view(2))).await.is_err());
     assert_eq!(node.store.unplaced_data_keys(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_had_to_wait_replaces_no_copy_that_came_meanwhile() {
+    let node = Node::new().await;
+    let records = [9, 10, 11].map(|len| record(1, 1, len));
+    let admit = |at: usize, class| {
+        node.store.admit_if_lacking(GROUP, records[at].clone(), Admission::Repair, class)
+    };
+    node.store.scheduler().turn(Class::Move, 1).await;
+    let _job = node.store.scheduler().go_before_moves();
+    tokio::try_join!(biased; admit(0, Class::Move), admit(1, Class::Rebuild), admit(2, Class::Rebuild)).unwrap();
+    node.assert_holds(&records[1..2]).await;
 }
