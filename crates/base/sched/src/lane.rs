@@ -55,14 +55,20 @@ pub struct Place {
     is_served: watch::Receiver<bool>,
 }
 
+/// It counts as served, but takes up no place.
+#[derive(Clone, Copy)]
+struct Hold {
+    rank: Rank,
+    is_total: bool,
+}
+
 #[derive(Default)]
 struct Queue {
     places: usize,
     way: Way,
     /// By ticket.
     served: BTreeMap<u64, Rank>,
-    /// They count as served, but take up no place.
-    holding: BTreeMap<u64, Rank>,
+    holds: BTreeMap<u64, Hold>,
     waiting: BTreeMap<(Rank, u64), watch::Sender<bool>>,
     /// Each rank that waits is here once. The first has gone longest without a turn.
     round: VecDeque<Rank>,
@@ -76,7 +82,12 @@ impl Queue {
     }
 
     fn working(&self) -> impl Iterator<Item = Rank> + Clone {
-        self.served.values().chain(self.holding.values()).copied()
+        self.served.values().copied().chain(self.holds.values().map(|hold| hold.rank))
+    }
+
+    fn is_shut_out(&self, rank: Rank) -> bool {
+        let mut total = self.holds.values().filter(|hold| hold.is_total);
+        total.clone().next().is_some() && total.all(|hold| hold.rank.goes_before(rank))
     }
 
     fn next_rank(&self) -> Option<Rank> {
@@ -88,9 +99,11 @@ impl Queue {
         }
         let working = self.working().filter(|_| self.way == Way::HoldsOthersBack);
         let urgent = working.clone().filter(|rank| rank.deadline.is_some()).chain(waiting).min();
-        let is_held =
-            |rank: &Rank| !self.holding.is_empty() && !self.holding.values().any(|it| it == rank);
-        let other = self.round.iter().copied().find(|rank| Some(*rank) != urgent && !is_held(rank));
+        let other = self
+            .round
+            .iter()
+            .copied()
+            .find(|rank| Some(*rank) != urgent && !self.is_shut_out(*rank));
         if self.turns % TURNS_PER_CYCLE == TURNS_PER_CYCLE - 1 {
             other.or(urgent)
         } else {
@@ -142,15 +155,22 @@ impl Lane {
         Place { lane: self.clone(), rank, ticket, is_served }
     }
 
-    /// Until this is dropped, less urgent jobs get no place at all, even while `rank` has none. So it
-    /// must be brief.
+    /// Others fare as if `rank` had a place, also between its pieces of work.
     pub fn hold_others_back(&self, rank: Rank) -> Place {
+        self.hold(Hold { rank, is_total: false })
+    }
+
+    /// The same, but less urgent jobs do not even get their least share. So it must be brief.
+    pub fn shut_others_out(&self, rank: Rank) -> Place {
+        self.hold(Hold { rank, is_total: true })
+    }
+
+    fn hold(&self, hold: Hold) -> Place {
         let mut queue = self.0.lock();
         queue.tickets += 1;
         let ticket = queue.tickets;
-        queue.holding.insert(ticket, rank);
-        queue.serve();
-        Place { lane: self.clone(), rank, ticket, is_served: watch::channel(true).1 }
+        queue.holds.insert(ticket, hold);
+        Place { lane: self.clone(), rank: hold.rank, ticket, is_served: watch::channel(true).1 }
     }
 
     /// Whether a job that goes before `rank` has a place.
@@ -168,11 +188,7 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         let mut queue = self.lane.0.lock();
-        if queue
-            .served
-            .remove(&self.ticket)
-            .or_else(|| queue.holding.remove(&self.ticket))
-            .is_some()
+        if queue.served.remove(&self.ticket).is_some() || queue.holds.remove(&self.ticket).is_some()
         {
             return queue.serve();
         }
@@ -270,9 +286,19 @@ mod tests {
     }
 
     #[test]
-    fn a_hold_keeps_every_turn_from_the_less_urgent_and_none_from_the_more_urgent() {
+    fn an_urgent_job_keeps_its_lead_between_its_pieces_and_others_keep_their_eighth() {
+        let lane = Lane::with_way(4, Way::HoldsOthersBack);
+        let (_hold, other) = (lane.hold_others_back(urgent(5)), lane.join(plain(1)));
+        for _ in 1..TURNS_PER_CYCLE {
+            assert!(!is_served(&other) && is_served(&lane.join(urgent(5))));
+        }
+        assert!(is_served(&other));
+    }
+
+    #[test]
+    fn a_total_hold_keeps_every_turn_from_the_less_urgent_and_none_from_the_more_urgent() {
         let lane = Lane::with_way(2, Way::HoldsOthersBack);
-        let (hold, other) = (lane.hold_others_back(urgent(5)), lane.join(plain(1)));
+        let (hold, other) = (lane.shut_others_out(urgent(5)), lane.join(plain(1)));
         for _ in 0..TURNS_PER_CYCLE {
             let own = [urgent(5), urgent(5)].map(|it| lane.join(it));
             assert!(own.iter().all(is_served) && !is_served(&other));

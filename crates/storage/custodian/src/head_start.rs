@@ -98,7 +98,7 @@ impl HeadStarts {
             let head_start = HeadStart {
                 job: job.id,
                 ends_at: Instant::now() + LASTS_AT_MOST,
-                _before_jobs: blocks.hold_others_back(rank_with_head_start(&job)),
+                _before_jobs: blocks.shut_others_out(rank_with_head_start(&job)),
                 _before_moves: store.scheduler().go_before_moves(),
             };
             self.running.insert(tenant, head_start);

@@ -180,29 +180,42 @@ impl Rewriter {
             source.claim.unlink_if_empty().await?;
         }
         while !rest.is_empty() {
-            let (mut reservation, has_waited) = self.reserve(&rest, steered).await?;
-            // Not while it waits for space, which a move off this disk may bring.
-            let scheduler = self.opener.store.scheduler();
-            let _first = steered.goes_before_moves().then(|| scheduler.go_before_moves());
-            let part = take_part(&mut rest, reservation.bytes);
-            let Amount { bytes, copies } = amount_of(part.iter().flat_map(|s| &s.listing.copies));
-            let output = self.opener.store.create_output(key, bytes as usize, copies as usize);
-            let output = self.during(Activity::Files, output).await?;
-            reservation.note_allocated();
-            let filled = self.fill(&output, &part, class, Pending::new(steered, has_waited)).await;
-            let claim = output.claim().clone();
-            drop(output);
-            for claim in iter::once(&claim).chain(part.iter().map(|source| &source.claim)) {
-                let is_gone = self.during(Activity::Files, claim.unlink_if_empty()).await?;
-                if !is_gone && (has_waited || reservation.is_of_headroom()) {
-                    claim.punch_holes().await;
-                }
+            // It goes first only once it has space, which other work may have to bring.
+            let reserved = self.reserve(&rest, steered).await?;
+            let part = take_part(&mut rest, reserved.0.bytes);
+            tokio::select! {
+                biased;
+                never = steered.keep_ahead(self.opener.store.scheduler()) => match never {},
+                rewritten = self.rewrite_part(part, reserved, key, class, steered) => rewritten?,
             }
-            filled?;
             // If the rest of a source's copies were dropped meanwhile, its file has just gone.
             rest.retain(|source| self.opener.store.segment(source.listing.name.id).is_some());
         }
         Ok(())
+    }
+
+    async fn rewrite_part(
+        &self,
+        part: Vec<Arc<Source>>,
+        (mut reservation, has_waited): (Reservation, bool),
+        key: SegmentKey,
+        class: Class,
+        steered: &Steered,
+    ) -> Result<(), RewriteError> {
+        let Amount { bytes, copies } = amount_of(part.iter().flat_map(|s| &s.listing.copies));
+        let output = self.opener.store.create_output(key, bytes as usize, copies as usize);
+        let output = self.during(Activity::Files, output).await?;
+        reservation.note_allocated();
+        let filled = self.fill(&output, &part, class, Pending::new(steered, has_waited)).await;
+        let claim = output.claim().clone();
+        drop(output);
+        for claim in iter::once(&claim).chain(part.iter().map(|source| &source.claim)) {
+            let is_gone = self.during(Activity::Files, claim.unlink_if_empty()).await?;
+            if !is_gone && (has_waited || reservation.is_of_headroom()) {
+                claim.punch_holes().await;
+            }
+        }
+        filled
     }
 
     /// Also says whether the wait for the operator's limit is over. Where space is short that wait

@@ -1,10 +1,11 @@
 //! Applies the operator's pause and limit to a job's rewrites, and counts their blocks.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use keyfall_proto::view::Steering;
-use keyfall_sched::{Lane, Place, Rank, Throttle};
+use keyfall_sched::{Lane, Place, Rank, Scheduler, Throttle};
 use keyfall_store::Amount;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -75,9 +76,18 @@ impl Steered {
         self.blocks.as_ref().is_some_and(|lane| lane.serves_more_urgent(*self.rank.borrow()))
     }
 
-    /// Nobody is in a hurry for a routine job, or for one under a limit.
-    pub fn goes_before_moves(&self) -> bool {
-        self.blocks.is_some() && !self.rank.borrow().is_routine && self.limit_of_pass().is_none()
+    /// Holds moves and less urgent jobs back, also between this job's blocks. Nobody is in a hurry for a
+    /// routine job, or for one under a limit.
+    pub async fn keep_ahead(&self, scheduler: &Scheduler) -> Infallible {
+        let mut ranks = self.rank.subscribe();
+        loop {
+            let rank = *ranks.borrow_and_update();
+            let lane =
+                self.blocks.as_ref().filter(|_| !rank.is_routine && self.limit_of_pass().is_none());
+            let _ahead =
+                lane.map(|lane| (lane.hold_others_back(rank), scheduler.go_before_moves()));
+            _ = ranks.changed().await;
+        }
     }
 
     pub fn waits_for_space(&self) -> bool {

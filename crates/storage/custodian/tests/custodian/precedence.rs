@@ -32,6 +32,17 @@ fn with_order(mut others: ClusterView, order: u64, tenants: u64, is_routine: boo
     others
 }
 
+/// The disk then stands still until its jobs are released.
+async fn revoke_and_stop_at_first_output(node: &Node, revoked: ClusterView) {
+    node.network.set_delay(SECOND / 10, SECOND / 9);
+    node.set_view(revoked).await;
+    node.disk.hold_jobs();
+    while node.store.segments_of(TENANT).iter().all(|it| it.name.key.version.0 == 1) {
+        node.disk.run_held_jobs();
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
 /// Large turns soon use up what a job's blocks have earned for moves.
 async fn do_moves_yield(node: &Node) -> bool {
     let turns = async {
@@ -50,14 +61,7 @@ async fn moves_yield_to_a_sweep_unless_it_is_routine_or_under_a_limit() {
         let node = node_with_large_tenant().await;
         let mut revoked = steered(2, false, limit);
         Arc::make_mut(&mut revoked.tenants[&TENANT]).job.as_mut().unwrap().is_routine = is_routine;
-        // The disk stands still from the moment at which the sweep makes its first output.
-        node.network.set_delay(SECOND, SECOND + Duration::from_millis(1));
-        node.set_view(revoked).await;
-        node.disk.hold_jobs();
-        while node.store.segments_of(TENANT).iter().all(|it| it.name.key.version.0 == 1) {
-            node.disk.run_held_jobs();
-            sleep(Duration::from_millis(10)).await;
-        }
+        revoke_and_stop_at_first_output(&node, revoked).await;
         assert_eq!(do_moves_yield(&node).await, yields, "routine: {is_routine}, limit: {limit:?}");
         node.disk.release_jobs();
         node.swept(2).await;
@@ -113,4 +117,14 @@ async fn a_stream_of_small_orders_leaves_other_work_half_of_the_time() {
         }
     }
     assert!((45..55).contains(&seconds_free), "{seconds_free}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_head_start_ends_in_a_rewrite_does_not_hold_itself_back() {
+    let node = Node::new().await;
+    node.fill(3, 100).await;
+    revoke_and_stop_at_first_output(&node, view(2)).await;
+    sleep(10 * SECOND).await;
+    node.disk.release_jobs();
+    node.swept(2).await;
 }
