@@ -14,8 +14,9 @@ use tokio::time::Instant;
 
 use crate::sweep::{is_small, live_amount, rank_of};
 
-/// A job that needs longer waits for something else, such as a dead node.
-const LASTS_AT_MOST: Duration = Duration::from_secs(3);
+/// Two dozen steps on a disk that takes 200 ms for each. A job that needs longer waits for something
+/// else, such as a dead node.
+const LASTS_AT_MOST: Duration = Duration::from_secs(5);
 const MOST_JOBS_PER_ORDER: usize = 8;
 /// After every job with a deadline of its own, and before all others.
 const RANK: Rank = Rank { deadline: Some(Timestamp(u64::MAX)), order: 0, is_routine: false };

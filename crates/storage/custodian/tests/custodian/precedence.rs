@@ -89,7 +89,7 @@ async fn only_a_small_order_holds_a_large_job_back_and_only_for_a_moment() {
         node.set_view(with_order(view(2), 1, tenants, is_routine)).await;
         sleep(SECOND).await;
         assert_eq!((!node.is_clean(TENANT, 2), do_moves_yield(&node).await), (holds, holds));
-        sleep(2 * SECOND).await;
+        sleep(4 * SECOND).await;
         assert!(node.is_clean(TENANT, 2) && !do_moves_yield(&node).await);
     }
 }
