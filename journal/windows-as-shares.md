@@ -63,3 +63,55 @@ A trial build gave the noisy tenant one turn at each gateway, and a fixed rest a
 | A shorter target than 1.5 times for requests | No gain on real cores |
 
 Not built: a window that follows the neighbours' own times. They showed the queue best, but a neighbour whose requests turn slow by themselves could then hold others back.
+
+## Before and after
+
+Before is e873cc1c and after is 0b885cbc, which also has others' changes to the request path. They ran in the same quarter of an hour, but not alternately. No request of the quiet tenant failed.
+
+| `large-noisy_tenant` | Before | After | Curbs, one run |
+|---|---|---|---|
+| The quiet p99 of the whole run, which should be under 50 | 950 / 176 / 147 | **54** / 39 / 46 | 53 |
+| Its median read | 213 / 46 / 31 | 9.5 / 10.8 / 9.2 | 15 |
+| The flood's PUTs a second | 988 / 2,470 / 1,472 | 971 / 1,031 / 1,073 | 1,473 |
+
+The first run before was probably disturbed by the machine. The rest of these have three nodes on two cores, and leave out the load's first four seconds.
+
+| The quiet tenant | Downloads: before | After | Uploads: before | After | Listings: before | After |
+|---|---|---|---|---|---|---|
+| Read p99, alone | 4.4 / 4.7 / 5.5 | 10.5 / 4.0 / 5.2 | 3.8 / 6.5 / 4.5 | 6.4 / 4.7 / 4.2 | 4.2 / 6.0 / 5.8 | 4.0 / 4.1 / 4.9 |
+| Beside | 63 / 71 / 55 | 13 / 9 / 13 | 639 / 332 / 373 | 30 / 30 / 32 | 20 / 19 / 18 | 14 / 15 / 19 |
+| Write p99, alone | 5.6 / 6.1 / 7.3 | 7.3 / 5.4 / 6.0 | 5.2 / 6.9 / 5.5 | 9.2 / 5.8 / 4.7 | 5.1 / 5.4 / 6.8 | 6.0 / 5.4 / 6.0 |
+| Beside | 74 / 90 / 77 | 15 / 11 / 13 | 819 / 385 / 332 | 34 / 31 / 44 | 32 / 24 / 25 | 16 / 18 / 19 |
+| Median read, beside | 25 / 26 / 24 | 4.0 / 4.0 / 4.0 | 231 / 97 / 64 | 7.2 / 7.6 / 9.6 | 7.8 / 6.8 / 7.7 | 4.7 / 4.9 / 5.6 |
+| The noisy tenant's MB/s | 5,700 / 5,424 / 4,851 | 3,227 / 3,345 / 3,010 | 235 / 222 / 248 | 178 / 167 / 169 | 160 / 165 / 165 | 152 / 146 / 112 |
+| The cores' idle time, % | 0 | 34 / 34 / 38 | 0 | 14 / 9 / 8 | 4 / 4 / 5 | 9 / 11 / 20 |
+
+| Beside | Times its own p99 | The noisy tenant pays | Cause of the miss |
+|---|---|---|---|
+| Downloads | 1.3 to 2.5: **met** | Two fifths | |
+| Listings | 2.6 to 3.8: missed | A tenth to a third | The cores stay 80 to 91% busy. Fixed rests met the goal with 44% idle, at half this rate |
+| Uploads | 4 to 9: missed | A quarter | The cores stay 86 to 92% busy. With fixed rests and 21 to 35% idle it was still about 3. In their first second, 72 uploads also hold a quiet request for up to 0.8 s |
+| Small PUTs | About 5 to 7: missed | Half, and a third against curbs | Twelve gateways keep four cores 94% busy at half a turn each. Fixed rests met the goal at 700 to 1,000 a second, but got the flood refused |
+
+A tenant's own turns slow down less than its neighbours' small requests do, so a law that watches only the former stops short of the idle cores that the goal needs.
+
+**The reference load** ran on three nodes with 31 tenants and a job, while a node was stopped for 50 to 600 ms about every second. A trial build with nearly this law narrowed no window in 36 s, and no request failed.
+Later runs of both builds met a load average of 200, which overloaded them.
+
+## Floods that do not wait
+
+`bench/overload` ran once with each build, with two cores for the servers. The first form let such a flood go like a steady load.
+
+| The quiet tenant's p99: reads, writes | Before | 0b885cbc |
+|---|---|---|
+| At twice the peak | 135, 250 | **352, 934**, and the flood had 1,299 a second against 515 |
+| At five times | 1,147, 1,507 | 1,245, 2,359 |
+
+A window therefore stays while its gateway refuses requests, and a backlog of over 250 is not let go. In six cases of the model the quiet p99 was 17 to 47 before, 26 to 61 in the first form, and is 17 to 48.
+That is still a little worse at five times the peak: 24 to 27 against 19 to 21. **This last change has not run on real nodes.**
+
+## Limits
+
+- A new steady load whose first second is slow is timed up to three times before it is let go. Its p99 in the model is just under its test's 500 ms, and 510 to 560 at four of eight settings of the clock.
+- A load that floods with under 280 requests at a gateway before any neighbour comes passes for usual.
+- None of this has run on many machines. Gateways whose clocks differ by over a tenth of a second time apart.

@@ -317,12 +317,13 @@ impl Gate {
         loads.advance_to(tick);
         change(&mut loads.all);
         let most_held = loads.most_held();
+        let is_overloaded = loads.all.now < loads.all.overloaded_until;
         let has_neighbours = loads.tenants.len() > 1;
         let (its, window) = loads.tenants.entry(tenant).or_default();
         its.advance_to(tick);
         change(its);
         let (at_work, waiting) = (its.working(), its.waiting);
-        let demand = Demand { now, at_work, waiting, work: Work::Requests };
+        let demand = Demand { now, at_work, waiting, work: Work::Requests, is_overloaded };
         if let Some(work) = work {
             window.note_turn(1, work.min(WINDOW), demand);
         }

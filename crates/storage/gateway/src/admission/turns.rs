@@ -87,7 +87,13 @@ struct Turn<'a> {
 
 impl Steps {
     fn demand(&self, now: Duration) -> Demand {
-        Demand { now, at_work: self.at_work, waiting: self.waiting, work: Work::CostlySteps }
+        Demand {
+            now,
+            at_work: self.at_work,
+            waiting: self.waiting,
+            work: Work::CostlySteps,
+            is_overloaded: false,
+        }
     }
 
     fn set_stalled_aside(&mut self) {

@@ -49,6 +49,8 @@ const TIMING_EVERY: Duration = Duration::from_secs(8);
 /// Clients that wait for their answers send nothing new during a timing. A load balancer may still
 /// bring a gateway so many of them from the others.
 const MOST_TURNS_FROM_WAITING_CLIENTS: f32 = 32.0;
+/// A steady load that is taken for a surge leaves no such backlog before it is let go.
+const FLOOD_FROM_TURNS: f32 = 250.0;
 /// The window widens as the backlog grows, or clients would pile up at a gateway whose timing was
 /// too quick.
 const TURNS_PER_FURTHER_COST: f32 = 8.0;
@@ -77,6 +79,8 @@ pub(super) struct Demand {
     pub at_work: u64,
     pub waiting: u64,
     pub work: Work,
+    /// The gateway has lately refused requests, which hides a backlog.
+    pub is_overloaded: bool,
 }
 
 #[derive(Clone, Copy, Default, Debug)]
@@ -149,7 +153,9 @@ impl Window {
         let now = demand.now;
         match self.phase {
             _ if !has_neighbours => self.phase = Phase::Open,
-            Phase::Narrow { .. } if demand.total() == 0.0 => self.phase = Phase::Open,
+            Phase::Narrow { .. } if demand.total() == 0.0 && !demand.is_overloaded => {
+                self.phase = Phase::Open
+            }
             Phase::Narrow { .. } if now >= self.next_timing => {
                 self.begin_timing(self.rate(demand), demand)
             }
@@ -218,7 +224,7 @@ impl Window {
                     let rate = (demand.at_work + cost) as f32 / took.as_secs_f32();
                     match now >= self.next_timing {
                         true => self.begin_timing(rate, demand),
-                        false if self.has_grown => {}
+                        false if self.has_grown && !demand.is_overloaded => {}
                         false => self.narrow(rate, demand),
                     }
                 }
@@ -241,7 +247,9 @@ impl Window {
                 let size = self.size_for(rate, demand).min(most)
                     + further / self.turn_cost / TURNS_PER_FURTHER_COST;
                 self.phase = match demand.waiting {
-                    0 if demand.total() <= self.backlog_from() => Phase::Open,
+                    0 if demand.total() <= self.backlog_from() && !demand.is_overloaded => {
+                        Phase::Open
+                    }
                     _ => Phase::Narrow { share: (size / demand.total()).min(1.0), first_demand },
                 };
             }
@@ -327,16 +335,18 @@ impl Window {
         self.narrow(timing.rate_before, demand);
     }
 
+    /// Whether the backlog grows as that of a steady load does. A flood's timing goes on.
     fn grows(&self, timing: Timing, demand: Demand) -> bool {
         let length = demand.now.saturating_sub(timing.began);
         let usual = self.usual.due_rate(demand.now) * length.as_secs_f32();
         let growth = demand.total() - timing.demand_before;
-        growth > usual + self.turn_cost * MOST_TURNS_FROM_WAITING_CLIENTS
+        let is_flood =
+            demand.is_overloaded || timing.demand_before > self.turn_cost * FLOOD_FROM_TURNS;
+        !is_flood && growth > usual + self.turn_cost * MOST_TURNS_FROM_WAITING_CLIENTS
     }
 
     /// The first time, the other gateways may not have been timing. The second time, its clients do
-    /// not wait for their answers, and a window would only pile them up. A flood of those is refused,
-    /// so its backlog does not grow.
+    /// not wait for their answers, and a window would only pile them up.
     fn give_timing_up(&mut self, timing: Timing, demand: Demand) {
         let now = demand.now;
         self.latest = timing.time_before;

@@ -26,16 +26,20 @@ impl SmallSite {
     }
 
     async fn write(&self, tenant: TenantId) -> Duration {
+        self.try_write(tenant).await.unwrap()
+    }
+
+    async fn try_write(&self, tenant: TenantId) -> Option<Duration> {
         let (sent, draw) =
             (Instant::now(), |below| self.random.borrow_mut().random_range(0..below));
-        let _pass = self.gates[draw(12) as usize].admit(tenant).await.unwrap();
+        let _pass = self.gates[draw(12) as usize % self.gates.len()].admit(tenant).await.ok()?;
         for _ in 0..2 {
             let core = self.cores.acquire().await;
             sleep(ms([0, 0, 1, 3][draw(4) as usize])).await;
             drop(core);
             sleep(ms(1)).await;
         }
-        sent.elapsed()
+        Some(sent.elapsed())
     }
 
     /// Returns how many are served a second.
@@ -90,6 +94,21 @@ async fn a_flood_is_held_back_though_its_tenants_steady_load_goes_on() {
         tokio::join!(flood, site.steady(GREEDY, 750, 17), site.steady(QUIET, 100, 17));
     let p99 = p99(quiet.split_off(600));
     assert!(p99 <= ms(9), "{p99:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_is_being_refused_is_not_let_go_like_a_steady_load() {
+    let mut seen = Vec::new();
+    for (per_s, seed) in [4000, 10_000].into_iter().cycle().zip(0..6) {
+        let mut site = SmallSite::new(seed);
+        site.gates.truncate(3);
+        let write = async |nth: u64| {
+            sleep_until(site.began + ms(nth * 1000 / per_s)).await;
+            site.try_write(GREEDY).await
+        };
+        seen.push(tokio::join!(join_all((0..per_s * 6).map(write)), site.quiet_p99(2..6)).1);
+    }
+    assert!(seen.iter().all(|p99| *p99 < ms(50)), "{seen:?}");
 }
 
 /// One gateway's part of the reference load, for 40 s: 250 requests a second of one tenant, and 28
