@@ -73,6 +73,8 @@ The third run of 0.3.0 was short of cores, and its time ran out before it had re
 
 **The tiny job** probably waits at the disk, behind blocks of the mass job that were let through already. A megabyte takes a quarter of a second there, and a job has several steps that each read or sync. That was not traced either.
 
+Both guesses were right, and [a later change](jobs-go-first.md) mended them.
+
 ### At 150 nodes of 8 TB
 
 This is arithmetic, not a measurement. It applies the median ratios to a share of 800 GB. A node has about 15 partners in a cluster of any size, so more nodes would not thin the rebuild out.

@@ -46,6 +46,8 @@ With overtaking for runs and holding back for blocks, it took 60 s. The two were
 
 ## What is left
 
+[A later change](jobs-go-first.md) took up all but the third of these.
+
 - That is still nearly twice the time alone. Probably the others take all four places whenever the urgent job has no block under way.
 - The aim for a tiny job is three times its time alone. Just after the mass order it took 2.4 to 3.1 times, so one run of four missed that.
 - A large job without a deadline still waits for the end of another's run.
