@@ -34,16 +34,18 @@
 | Seconds | Before | After | Target |
 |---|---|---|---|
 | A plain copy | 23.0 / 23.8* | 22.4 / 22.6* | |
-| No fault | 26.0 / 27.6* / 26.5 | 23.4 / 24.4* / 23.4* | 1.15 times that: met, at 1.04 and 1.08 |
-| One node dead | 51.6 / 48.2* / 41.4 | 29.0 / 31.6* / 30.2* | 1.5 times no fault: met, at 1.24 to 1.35 |
-| The end of its whole rebuild | 52.2 / 48.3* / 41.5 | 48.3 / 49.7* / 48.2* | |
+| No fault | 26.0 / 27.6* / 26.5 | 23.4 / 24.4* / 23.4* / 23.9 | 1.15 times that: met, at 1.04 and 1.08 |
+| One node dead | 51.6 / 48.2* / 41.4 | 29.0 / 31.6* / 30.2* / 29.1 | 1.5 times no fault: met, at 1.22 to 1.35 |
+| The end of its whole rebuild | 52.2 / 48.3* / 41.5 | 48.3 / 49.7* / 48.2* / 41.7 | |
 | One disk five times slower | 30 to 41 | 27.0* | Twice: met |
-| A tiny job alone | 0.3 / 0.7* / 0.3 | 0.2 / 0.7* / 1.0* | |
-| Beside a mass job | 7.5 / 7.1* / 7.0 | 0.7 / 1.5* / 1.1* | Three times alone: **missed on quiet cores,** at about 3.5 |
-| The same, with a deadline | 6.9 / 5.9* / 4.9 | 0.7 / 1.0* / 0.9* | |
-| An urgent job beside three large ones | 40.9* / 41.5 | 27.2 / 29.4* / 28.5* | Eight sevenths of no fault are 26.7 |
+| A tiny job alone | 0.3 / 0.7* / 0.3 | 0.2 / 0.7* / 1.0* / 0.3 | |
+| Beside a mass job | 7.5 / 7.1* / 7.0 | 0.7 / 1.5* / 1.1* / 0.7 | Three times alone: **at the limit** on quiet cores |
+| The same, with a deadline | 6.9 / 5.9* / 4.9 | 0.7 / 1.0* / 0.9* / 0.7 | |
+| An urgent job beside three large ones | 40.9* / 41.5 | 27.2 / 29.4* / 28.5* / 28.3 | Eight sevenths of no fault are 26.7 |
 
 The third dead node was the second in its cluster, which then had 29 nodes.
+
+Under 3+3, in one run each on busy cores, no fault took 18.0 s before and 16.7 after. A dead node took 57.4 and 23.4, which is 1.40 times. Its whole rebuild ended after 60 and 53 s.
 
 | One change left out, on busy cores | With all | Without it |
 |---|---|---|
@@ -51,7 +53,7 @@ The third dead node was the second in its cluster, which then had 29 nodes.
 | Short blocks: no fault | 23.4 to 24.4 | 27.5 |
 | Short blocks: the tiny job, and with a deadline | 0.7 to 1.5, 0.7 to 1.0 | 6.5, 5.4 |
 | The head start: the same | | 2.6 and 1.7, 1.2 and 1.7 |
-| The lead between blocks: the urgent job, on quiet cores | 27.2 | 30.3 |
+| The lead between blocks: the urgent job, on quiet cores | 27.2, 28.3 | 30.3 |
 
 What is left of the tiny job's wait is the four blocks that are under way, which take 0.3 to 0.5 s at the least size.
 
@@ -72,6 +74,7 @@ This is arithmetic for three copies and a share of 800 GB a node, with the ratio
 - Bytes give the same. The busiest partner sends 15% of the dead node's share, so it reads 920 GB for the job. With the moves' eighth that is 1,051 GB, or 1.31 times a plain copy.
 - So the aim of 20 minutes holds from about 210 MB/s a node. It needed 610.
 - Those 120 GB take 16 minutes at 128 MB/s, which is what four busy cores leave to copying. If the eviction begins only after the default 10 minutes, the job takes 26 at least, which is 12 later at 1 GB/s.
+- Under 3+3 the share is two thirds, and the one ratio is 1.40. That makes it 15, 8 and 4 minutes later.
 - The survey adds about 80 s to every case.
 - A tiny job waits for four blocks of at most 50 ms each, whatever the size of a node.
 
@@ -81,7 +84,7 @@ This is arithmetic for three copies and a share of 800 GB a node, with the ratio
 - **Making blocks small as the first turn is asked for.** Two blocks were laid out by then. The speed is forgotten when the work ends.
 - **Leaving larger jobs their eighth in a head start.** With that and the fault above, the tiny job took 2.7 s.
 - **A move that waits may bring a chunk that a share has brought meanwhile.** The simulation found the shard stored twice. A repair asks again after its turn, one at a time for each chunk.
-- **A head start of 3 s.** Where every read in the segments' folder took 200 ms, a tiny job beside a dead node took 2 to 6 s. The rebuild then ran at full pace for the rest, and 0.25 to 0.52 of it was done at the certificate.
+- **A head start of 3 s.** Where every read in the segments' folder took 200 ms, a tiny job beside a dead node took 2 to 6 s. The rebuild then ran at full pace for the rest, and 0.25 to 0.52 of it was done at the certificate. With 5 s it was 0.25, 0.27 and 0.34. But that build was unoptimised, and had the new default code, so the two are not alike.
 
 ## Limits
 
