@@ -165,7 +165,15 @@ fn rule_4_the_survey_waits_for_the_deputys_copy() {
         story.await_survey_without_it().await;
         story.hold_up(&["repair.fetch"]);
         sleep(LONG / 40).await;
-        lose(&story.deputy_of(&leaked[0]).unwrap(), &leaked[0]).await;
+        // No network holds up a leader's call to itself, so it has confirmed its own copies already.
+        let position = name(PLAIN_BUCKET, "0").position();
+        let surveys = |node: &Node| {
+            let hosted = node.started().unwrap().node.storage().unwrap().ranges.hosted();
+            hosted.iter().any(|(range, it)| it.is_leader && range.span.contains(&position))
+        };
+        let mut copies = leaked.iter().map(|chunk| (story.deputy_of(chunk).unwrap(), chunk));
+        let (deputy, chunk) = copies.find(|(deputy, _)| !surveys(deputy)).unwrap();
+        lose(&deputy, chunk).await;
         assert!(!until(LONG, || scene.is_destroyed()).await);
         story.hold_up(&[]);
         assert!(until(LONG * 3, || scene.is_destroyed()).await);
