@@ -39,7 +39,7 @@
 | The end of its whole rebuild | 52.2 / 48.3* / 41.5 | 48.3 / 49.7* / 48.2* / 41.7 | |
 | One disk five times slower | 30 to 41 | 27.0* | Twice: met |
 | A tiny job alone | 0.3 / 0.7* / 0.3 | 0.2 / 0.7* / 1.0* / 0.3 | |
-| Beside a mass job | 7.5 / 7.1* / 7.0 | 0.7 / 1.5* / 1.1* / 0.7 | Three times alone: **at the limit** on quiet cores |
+| Beside a mass job | 7.5 / 7.1* / 7.0 | 0.7 / 1.5* / 1.1* / 0.7 | Three times alone: narrowly met on quiet cores, at 0.69 for 0.24 and 0.73 for 0.32 |
 | The same, with a deadline | 6.9 / 5.9* / 4.9 | 0.7 / 1.0* / 0.9* / 0.7 | |
 | An urgent job beside three large ones | 40.9* / 41.5 | 27.2 / 29.4* / 28.5* / 28.3 | Eight sevenths of no fault are 26.7 |
 
