@@ -6,7 +6,7 @@
 
 - **A dead node cost 1.8 times.** The busiest disk read 205 MB during the job, of which about 90 were its sweep's. The job ended within a second of the whole rebuild, in three runs of three. A share's reads had no rank over other tenants' at their source.
 - **A tiny job took 7 s beside a mass job.** A block was 4 MB whatever the disk, which is a second at 4 MB/s, and four were under way. The tiny job's reads, writes and unlink each queued behind them. Its dozen small syncs and reads take no turn at all, and each waited about 100 ms behind a transfer.
-- **A job with no fault lost 3 s.** The disk only read during an output's first block and only wrote during its last, so each output cost a second. Polls, the pace and the proof's stagger cost nothing that showed: the proof and the certificate took about 50 ms.
+- **A job with no fault lost 3 s.** The disk only read during an output's first block and only wrote during its last, so each output cost a second. Polls, the pace and the proof's stagger cost nothing that showed: the proof and the certificate took 110 to 135 ms.
 
 ## The options
 
