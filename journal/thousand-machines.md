@@ -84,3 +84,7 @@ And does control's limit, which was tried on 100 machines, prevent the collapse 
 - In the rehearsal, five kills among 30 machines took three voters of one range, and 68 requests failed until they were back.
 
 The rehearsal and this run cost 127 core-hours, and the trial of hedges 50.
+
+## A fourth try
+
+The question is still the first one: do 995 one-core machines carry the whole reference load from a young bucket, through a job with kills? Thirty rehearse the script, and the large cluster is asked for once.
