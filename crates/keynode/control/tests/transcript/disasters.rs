@@ -3,8 +3,10 @@
 use keyfall_control::state::{Backup, BackupPiece, Command, KeyCommand, MemoryPiece, State};
 use keyfall_disk::Format;
 use keyfall_member::{KeyTraces, Memory};
+use keyfall_proto::keys::KnownKeys;
 use keyfall_proto::operator::{Administer, Administration, NodeChange};
-use keyfall_types::{FormatVersion, KeyVersion, NodeId, Start, Timestamp};
+use keyfall_proto::view::NodeKind;
+use keyfall_types::{FormatVersion, KeyVersion, NodeId, Start, TenantId, Timestamp};
 
 use crate::nodes::founder;
 use crate::run::Run;
@@ -30,7 +32,9 @@ impl Run {
             (2 | 3, _) => self.show_lost_revision(),
             (4, _) => {
                 let id = self.node();
-                self.tell_memory(id, 0);
+                if self.state.view.is_storage(id) {
+                    self.tell_memory(id, 0);
+                }
             }
             (5, _) => self.tell_known_keys(),
             _ => self.earlier_states.push(self.state.clone()),
@@ -99,6 +103,11 @@ impl Run {
             };
             memory.traces.insert(*id, traces);
         }
+        if self.one_in(8) {
+            // A tenant that was made and deleted while control was lost.
+            let (name, active) = ("tenant-0".into(), KeyVersion(2));
+            memory.keys.insert(TenantId(7), KnownKeys { name, active, live: Default::default() });
+        }
         if view.format < FormatVersion::V4 || self.one_in(6) {
             memory.view = None;
             memory.keys.retain(|_, _| self.one_in(2));
@@ -107,6 +116,16 @@ impl Run {
     }
 
     pub fn tell_memory(&mut self, id: NodeId, nonce: u64) {
+        // See `journal/bugs/recall-keeps-an-evicted-voters-standing.md`.
+        let view = &self.state.view;
+        let evicted = view
+            .nodes
+            .iter()
+            .filter(|(id, it)| it.up && it.kind == NodeKind::KeyVoter && view.is_evicted(**id));
+        let leases = Vec::from_iter(evicted.map(|(id, _)| (*id, self.state.members[id].renewals)));
+        if !leases.is_empty() {
+            self.apply(Command::Expire(leases));
+        }
         let disk = self.disks.get(&id).copied();
         let reading = Timestamp(self.now.0 - self.below(100_000));
         self.apply(Command::ResumeClock((disk.map_or(Start(0), |it| it.era), reading)));

@@ -130,8 +130,7 @@ impl Run {
         let step = Move { from: self.pick(group.nodes()), to: id };
         let limp = Limp { symptom: Symptom::SlowDisk, is_sickness: self.one_in(2) };
         let nodes = BTreeSet::from_iter(self.maybe(id));
-        let down = view.nodes.iter().filter(|(_, it)| !it.up).map(|(id, _)| *id);
-        let down = self.any(down).unwrap_or(id);
+        let down = self.down_node();
         let (after, partners) = (view.pairing.since, [(down, id), (id, down)].into());
         Some(match self.below(16) {
             0 => Step::StartMove(number, group.epoch, step),

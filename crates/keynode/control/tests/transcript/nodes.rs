@@ -41,8 +41,7 @@ impl Run {
         match self.below(24) {
             0..5 => self.renew(id, true),
             5..9 => {
-                let down = self.state.view.nodes.iter().filter(|(_, node)| !node.up);
-                let id = self.any(Vec::from_iter(down.map(|(id, _)| *id))).unwrap_or(id);
+                let id = self.down_node();
                 self.start(id);
             }
             9 | 10 => {
@@ -98,7 +97,8 @@ impl Run {
     }
 
     pub fn start(&mut self, id: NodeId) {
-        let Founder { name, kind, address, zone, .. } = founder(id);
+        let Founder { name, kind, zone, .. } = founder(id);
+        let address = String::from(if self.one_in(10) { "moved" } else { "" });
         let known = self.state.view.nodes.get(&id).cloned();
         let deeper = Place { segments_depth: 2, catalog_depth: 2, site: 1 };
         let odd_place = self.pick([deeper, Place { site: 2, ..USUAL_PLACE }]);
@@ -121,6 +121,13 @@ impl Run {
         };
         if self.state.wants_memory(id, &request).is_some() {
             self.tell_memory(id, request.nonce);
+        }
+        if self.one_in(10) {
+            // The node does not hear this answer, and asks again, in this process or in its next.
+            self.apply(Command::Register(id, request.clone()));
+            if self.one_in(2) {
+                return self.start(id);
+            }
         }
         if let Some(Outcome::Registered(answer)) = self.apply(Command::Register(id, request)) {
             self.disks.insert(id, answer.disk);
@@ -159,6 +166,7 @@ impl Run {
         for _ in 0..2 * u8::from(is_troubled) {
             self.add_trouble(&mut standing, &mut keys);
         }
+        let lost = self.lost_views.last().unwrap_or(&view).revision;
         let with_jobs = view.tenants.iter().filter(|(_, it)| it.job.is_some());
         let clean = with_jobs.map(|(id, tenant)| CleanReport {
             tenant: *id,
@@ -172,7 +180,11 @@ impl Run {
             clean: clean.filter(|_| view.is_storage(id)).collect(),
             keys: (!view.is_storage(id)).then_some(keys),
             standing: Some(standing),
-            fenced: if is_troubled && self.one_in(4) { Revision(1) } else { view.revision },
+            fenced: if is_troubled {
+                self.pick([Revision(1), lost, view.revision, view.revision])
+            } else {
+                view.revision
+            },
             least_time: self.maybe(self.now),
             stored_view: view.revision,
         };

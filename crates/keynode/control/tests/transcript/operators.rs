@@ -61,6 +61,7 @@ impl Run {
                 use NodeChange::*;
                 let change = self.pick([Drain, Evict, EvictSharingNames, Resume, Resume, Resume]);
                 let id = self.node();
+                let id = if id.is_further_disk() || self.one_in(2) { id } else { self.down_node() };
                 let name = self.state.view.nodes[&id].node_name().to_owned();
                 let node = self.maybe(id).unwrap_or(self.state.view.addressee(&name).unwrap());
                 Command::ChangeNode { order, node, change }
@@ -71,8 +72,8 @@ impl Run {
                 let change = self.pick([RekeyAfter(time), Suspend, Resume, MaxRetention(time)]);
                 Command::ChangeTenants((order, tenants, change))
             }
-            25 if self.one_in(2) => Command::DeleteTenant(DeletionStep::Begin(order, tenant)),
-            25..29 => self.record_backup(order),
+            25 => Command::DeleteTenant(DeletionStep::Begin(order, tenant)),
+            26..29 => self.record_backup(order),
             29 if self.one_in(2) => Command::refusal(&order, "there is no such thing"),
             29 => {
                 let archive = ArchiveAudit { order, place: "vault".into(), heads: self.heads() };
@@ -117,7 +118,7 @@ impl Run {
         let (order, credential_key) = (self.order(), Some(self.fingerprint()));
         let tenants = (0..1 + self.below(2)).map(|_| NewTenant {
             id: TenantId(if self.one_in(3) { 100 + self.below(9) } else { self.below(1 << 63) }),
-            name: format!("tenant-{}", self.below(4)),
+            name: format!("tenant-{}", self.below(5)),
             fingerprint: self.fingerprint(),
             access_key: format!("FIRST{}", self.below(1000)),
             salt: [0; 16],
@@ -178,7 +179,7 @@ impl Run {
         let expires_at = self.one_in(4).then_some(self.now.plus(HOUR));
         let token_hash = Grant { role, tenant: None, expires_at }.entry(&self.below(3).to_string());
         let tenants = self.pick([Tenants::All, Tenants::Named(vec![tenant.clone()])]);
-        match self.below(20) {
+        match self.below(22) {
             0 => Administration::Settings(SettingsChange {
                 job_deadline: self.maybe(HOUR),
                 trust_syncs: Some(self.one_in(2)),
@@ -203,8 +204,7 @@ impl Run {
                 Administration::GiveUpDisks { nodes: vec![node], detail: String::new() },
             ]),
             8 => {
-                let down = view.nodes.iter().filter(|(_, it)| !it.up).map(|(id, _)| *id);
-                let nodes = vec![self.any(down).unwrap_or(node)];
+                let nodes = vec![self.down_node()];
                 Administration::Abandon(AbandonedNodes { nodes, is_in_effect: false })
             }
             9 => Administration::WriteOff(FruitlessSearch {
@@ -232,7 +232,7 @@ impl Run {
             }
             15 => Administration::WaiveAccessKeys((tenants, "they are unused".into())),
             16 => Administration::PkiStep((self.pick(["new-ca", "drop-old-ca"]).into(), name)),
-            17 => Administration::OpenIncident(match view.is_storage(node) {
+            17 | 18 => Administration::OpenIncident(match view.is_storage(node) {
                 _ if self.one_in(3) => Stolen::Backup("vault".into()),
                 true => Stolen::StorageNode(node.node().first_disk()),
                 false => Stolen::KeyNode(node),

@@ -5,8 +5,9 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use keyfall_control::report::{self, Reporter};
-use keyfall_control::state::{Backup, Command, Outcome, State};
+use keyfall_control::state::{Backup, Command, KeyCommand, Outcome, State};
 use keyfall_disk::Format;
+use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::lease::{ClusterId, DiskMark};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::ClusterView;
@@ -60,6 +61,11 @@ impl Run {
         let genesis = Genesis { nodes, ..Genesis::default() };
         run.apply(Command::Found { cluster: ClusterId(1), genesis });
         ids.into_iter().for_each(|id| run.start(id));
+        if run.one_in(2) {
+            run.earlier_states.push(run.state.clone());
+            let key = KeyCommand::AddClusterKey(CREDENTIAL_KEY, run.fingerprint());
+            run.apply(Command::Keys(key));
+        }
         run.create_tenants();
         run
     }
@@ -127,6 +133,43 @@ impl Run {
             state.backups.backup_infos(&state.keys),
             state.progress(),
         ));
+        for command in self.earlier_orders.iter().rev().take(5) {
+            add(&state.orders.has_obeyed(&state.view, command));
+            if let Command::CreateTenants { order, .. } | Command::ChangeKeys { order, .. } =
+                command
+            {
+                let name = String::from("tenant-1");
+                add(&(
+                    state.orders.all_tenants_meant(&state.view, &state.keys, order),
+                    state.tenant_meant(order, &name),
+                ));
+                add(&state.orders.check_repeated_creation(
+                    &state.view,
+                    &state.keys,
+                    order,
+                    &[name],
+                ));
+            }
+        }
+        for &id in state.view.nodes.keys() {
+            add(&(
+                state.recovery.may_have_forgotten_view_of(&state.view, &state.members, id),
+                state.recovery.has_gone_back_without(&state.members, id),
+            ));
+            add(&(state.has_outlived_its_control(id), state.members.has_witness(&state.view, id)));
+            for (view, disk) in self.lost_views.iter().zip(self.disks.get(&id)) {
+                add(&state.loss_shown_by(*disk, view));
+            }
+        }
+        add(&(
+            state.jobs_to_advance(self.now),
+            state.keys.tenants_to_rekey(&state.view, &state.jobs, self.now),
+        ));
+        add(&(
+            state.keys.due_cluster_key(&state.view, &state.recovery),
+            state.may_forget(state.view.revision),
+            state.era(),
+        ));
         for &id in state.view.tenants.keys() {
             add(&(reporter.tenant_status(id), report::access_keys(state, id)));
             add(&(
@@ -164,6 +207,12 @@ impl Run {
 
     pub fn node(&mut self) -> NodeId {
         self.pick(self.state.view.nodes.clone().keys().copied())
+    }
+
+    /// Any node, if none is down.
+    pub fn down_node(&mut self) -> NodeId {
+        let down = self.state.view.nodes.iter().filter(|(_, node)| !node.up);
+        self.any(Vec::from_iter(down.map(|(id, _)| *id))).unwrap_or_else(|| self.node())
     }
 
     pub fn tenant(&mut self) -> TenantId {
