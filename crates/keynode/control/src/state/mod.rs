@@ -4,7 +4,8 @@
 //! and says when a schedule is due, but never makes anything safe.
 //!
 //! [`State`] is made of machines. Each keeps its fields private, has its own rules, and takes as
-//! arguments what it needs of the others. All share the view, and each writes its own part of that.
+//! arguments what it needs of the others. The view is shared, since nodes copy it whole. Each
+//! machine's module says which part of it that machine writes.
 //!
 //! | Machine | Owns |
 //! |---|---|
@@ -52,6 +53,7 @@ use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use self::access::NewAccessKey;
 pub use self::access::{Access, NewSuccessor, Rotation};
 use self::audit::About;
 pub use self::audit::AuditQueue;
@@ -243,7 +245,8 @@ impl State {
                 self.create_tenants(&order, credential_key, tenants)?;
             }
             Command::AddAccessKey { order, tenant, access_key, rights, salt } => {
-                self.access.add_access_key(cx!(self), &order, tenant, access_key, rights, salt)?;
+                let key = NewAccessKey { tenant, id: access_key, rights, salt };
+                self.access.add_access_key(cx!(self), &order, key)?;
             }
             Command::RevokeAccessKey { order, tenant, access_key } => {
                 self.access.revoke_access_key(cx!(self), &order, tenant, &access_key)?;
@@ -257,7 +260,9 @@ impl State {
             Command::ScheduleRotation { order, tenants, every_s } => {
                 self.keys.schedule_rotation(cx!(self), &order, &tenants, every_s)?;
             }
-            Command::Steer { order, tenants, steer } => self.steer(&order, &tenants, steer)?,
+            Command::Steer { order, tenants, steer } => {
+                self.jobs.steer(cx!(self), &order, &tenants, steer)?
+            }
             Command::Destroy { order, tenant, versions, when } => {
                 self.order_destruction(&order, tenant, &versions, when)?;
             }

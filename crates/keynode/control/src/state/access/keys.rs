@@ -13,6 +13,13 @@ use crate::state::{Clock, invalid, keys};
 
 pub(super) const MAX_ACCESS_KEYS: usize = 100;
 
+pub(in crate::state) struct NewAccessKey {
+    pub tenant: TenantId,
+    pub id: String,
+    pub rights: Rights,
+    pub salt: [u8; 16],
+}
+
 impl Access {
     pub(in crate::state) fn revoke_access_keys(
         &mut self,
@@ -28,14 +35,12 @@ impl Access {
         &mut self,
         cx: &mut Context,
         order: &Order,
-        tenant: TenantId,
-        access_key: String,
-        rights: Rights,
-        salt: [u8; 16],
+        key: NewAccessKey,
     ) -> ControlResult<()> {
+        let tenant = key.tenant;
         keys::check_tenant(cx.view, tenant)?;
         keys::refuse_if_deleting(cx.view, tenant)?;
-        match cx.view.access_keys.get(&access_key) {
+        match cx.view.access_keys.get(&key.id) {
             Some(existing) if existing.tenant == tenant => return Ok(()),
             Some(_) => return invalid("that access key is taken; try again"),
             None if self.keys_of(tenant).len() >= MAX_ACCESS_KEYS => {
@@ -45,19 +50,12 @@ impl Access {
             }
             None => {}
         }
-        self.insert_access_key(cx, order, tenant, access_key, rights, salt);
+        self.insert_access_key(cx, order, key);
         Ok(())
     }
 
-    pub(super) fn insert_access_key(
-        &mut self,
-        cx: &mut Context,
-        order: &Order,
-        tenant: TenantId,
-        access_key: String,
-        rights: Rights,
-        salt: [u8; 16],
-    ) {
+    pub(super) fn insert_access_key(&mut self, cx: &mut Context, order: &Order, key: NewAccessKey) {
+        let NewAccessKey { tenant, id: access_key, rights, salt } = key;
         let now = cx.clock.now();
         let terms = rights.terms.as_ref().map(ToString::to_string).unwrap_or_default();
         cx.audit(

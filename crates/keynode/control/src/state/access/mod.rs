@@ -15,6 +15,7 @@ use imbl::OrdMap;
 use keyfall_types::{TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::keys::NewAccessKey;
 pub(super) use self::leaks::{leak_credential_key, note_credential_leak};
 pub(super) use self::recall::withdraw_admin;
 pub(super) use self::rights::{check_rights, is_from_responder, judges_rights};

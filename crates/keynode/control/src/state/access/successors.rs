@@ -10,7 +10,7 @@ use keyfall_types::{TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Access;
-use super::keys::MAX_ACCESS_KEYS;
+use super::keys::{MAX_ACCESS_KEYS, NewAccessKey};
 use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{Clock, by_cluster, invalid, keys};
@@ -100,8 +100,8 @@ impl Access {
             let NewSuccessor { access_key: successor, salt } = successors[&old].clone();
             let rights = cx.view.access_keys[&old].rights.clone();
             let successor = (!rights.imports()).then_some(successor);
-            if let Some(new) = successor.clone() {
-                self.insert_access_key(cx, order, tenant, new, rights, salt);
+            if let Some(id) = successor.clone() {
+                self.insert_access_key(cx, order, NewAccessKey { tenant, id, rights, salt });
             }
             // A client that still has an older key goes straight to the newest.
             for earlier in successions.values_mut().filter(|it| it.successor.as_ref() == Some(&old))

@@ -206,12 +206,8 @@ impl State {
         let job = self.jobs.open(cx!(self), &self.recovery, &mut self.surveys, tenant);
         self.keys.note_heir(&self.view, &self.clock, tenant);
         if self.format() >= FormatVersion::V2 {
-            let exposure = self.keys.exposure(
-                &self.view,
-                tenant,
-                job,
-                self.evidence.lists_before(&self.view, tenant, job),
-            );
+            let lists = self.evidence.lists_before(&self.view, tenant, job);
+            let exposure = self.keys.exposure(&self.view, tenant, job, lists);
             self.view.tenant_mut(tenant).exposure = Some(exposure);
         }
     }

@@ -1,16 +1,17 @@
-//! Creating, steering and deleting tenants.
+//! Creating and deleting tenants.
 
 use std::collections::BTreeSet;
 
 use keyfall_proto::access_log::LogBounds;
 use keyfall_proto::control::ControlResult;
-use keyfall_proto::operator::{Order, Steer};
+use keyfall_proto::operator::Order;
 use keyfall_proto::view::{Deletion, Rights};
 use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, Start, TenantId};
 
+use crate::state::access::NewAccessKey;
 use crate::state::audit::About;
 use crate::state::context::cx;
-use crate::state::{DeletionStep, FreshKey, NewTenant, State, backups, check_name, invalid, keys};
+use crate::state::{DeletionStep, FreshKey, NewTenant, State, check_name, invalid, keys};
 
 impl State {
     pub(in crate::state) fn delete_tenant(&mut self, step: DeletionStep) -> ControlResult<()> {
@@ -19,11 +20,8 @@ impl State {
         | DeletionStep::Cancel(id)
         | DeletionStep::Cleared((id, _))) = step;
         let deletion = self.view.tenants.get(&id).and_then(|tenant| tenant.deletion);
-        match (
-            step,
-            deletion,
-            self.keys.tenants().get(&id).and_then(|record| record.deleted_by.clone()),
-        ) {
+        let deleted_by = self.keys.tenants().get(&id).and_then(|record| record.deleted_by.clone());
+        match (step, deletion, deleted_by) {
             (DeletionStep::Begin(order, _), None, _) => {
                 keys::check_tenant(&self.view, id)?;
                 self.audit(&order.actor, "delete-tenant", About::Tenant(id), "");
@@ -126,47 +124,9 @@ impl State {
             self.audit(&order.actor, "create-tenant", About::Key(id, KeyVersion::FIRST), "");
             self.keys.insert_tenant(&mut self.view, id, name);
             self.add_version(order, id, FreshKey { version: KeyVersion::FIRST, fingerprint });
-            self.access.add_access_key(
-                cx!(self),
-                order,
-                id,
-                access_key,
-                Rights { write: true, release_locks: true, terms: None },
-                salt,
-            )?;
-        }
-        Ok(())
-    }
-
-    pub(in crate::state) fn steer(
-        &mut self,
-        order: &Order,
-        tenants: &[TenantId],
-        steer: Steer,
-    ) -> ControlResult<()> {
-        tenants.iter().try_for_each(|id| keys::check_tenant(&self.view, *id).map(drop))?;
-        let (action, detail) = match steer {
-            Steer::WithoutBackup(()) => {
-                for id in tenants {
-                    backups::sweep_without_backup(cx!(self), &order.actor, *id, "by order");
-                }
-                return Ok(());
-            }
-            Steer::Pause => ("sweep-pause", String::new()),
-            Steer::Resume => ("sweep-resume", String::new()),
-            Steer::Limit(None) => ("sweep-limit", "none".into()),
-            Steer::Limit(Some(0)) => return invalid("to stop a sweep, use `keyfall sweep pause`"),
-            Steer::Limit(Some(limit)) => ("sweep-limit", format!("{limit} bytes/s on each node")),
-        };
-        for id in tenants {
-            self.audit(&order.actor, action, About::Tenant(*id), &detail);
-            self.jobs.note_held_back(&self.view, *id);
-            let steering = &mut self.view.tenant_mut(*id).steering;
-            match steer {
-                Steer::Pause | Steer::Resume => steering.paused = steer == Steer::Pause,
-                Steer::Limit(limit) => steering.limit_bytes_per_s = limit,
-                Steer::WithoutBackup(()) => {}
-            }
+            let rights = Rights { write: true, release_locks: true, terms: None };
+            let key = NewAccessKey { tenant: id, id: access_key, rights, salt };
+            self.access.add_access_key(cx!(self), order, key)?;
         }
         Ok(())
     }

@@ -1,9 +1,10 @@
 //! Each tenant's open job, which gathers the two proofs of rule 4: first every disk's, then the catalog's.
 //!
-//! This machine writes each tenant's `job` in the view.
+//! This machine writes each tenant's `job` and `steering` in the view.
 
 mod excuses;
 mod proofs;
+mod steering;
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -131,7 +132,7 @@ impl Jobs {
         latest.filter(|_| view.format >= FormatVersion::V4).unwrap_or(job.started_at)
     }
 
-    pub(super) fn note_held_back(&mut self, view: &ClusterView, tenant: TenantId) {
+    fn note_held_back(&mut self, view: &ClusterView, tenant: TenantId) {
         let may_store_it = view.format >= FormatVersion::V2;
         if let Some(job) = self.open.get_mut(&tenant) {
             job.held_back = may_store_it;

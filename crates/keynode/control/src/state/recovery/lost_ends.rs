@@ -246,8 +246,8 @@ impl Recovery {
         proofs.filter(|it| self.has_forgotten(*it) || self.is_ahead(view, *it)).max()
     }
 
-    /// Begins to read the disks, if a node has shown a revision that only a lost part of the log
-    /// can have made.
+    /// Audits a loss, if a node has shown a revision that only a lost part of the log can have made.
+    /// The caller then begins a recall, and passes the result to [`Self::recall_loss`].
     pub(in crate::state) fn notice_loss(
         &mut self,
         cx: &mut Context,

@@ -1,5 +1,7 @@
 //! Control goes on without the end of its log, and a storage node shows that early or late.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use keyfall_control::state::{Command, Gap, State, Without};
 use keyfall_member::Memory;
 use keyfall_proto::control::ControlError;
@@ -66,6 +68,24 @@ fn administer(world: &mut World, change: Administration) {
 
 fn advice(world: &World) -> String {
     format!("{:?}", world.reporter().cluster_status().problems)
+}
+
+#[test]
+#[should_panic = "open bug: recall-keeps-an-evicted-voters-standing"]
+fn a_recall_that_marks_an_evicted_voter_as_down_drops_its_standing() {
+    let mut world = World::new(3);
+    world.change_node(3, NodeChange::Evict).unwrap();
+    let earlier = world.state.clone();
+    world.add_access_key(TENANT, "LOST").unwrap();
+    let lost = world.state.view.clone();
+    lose_all_since(&mut world, &earlier, DATE);
+    // A debug build checks this invariant itself, with a message of its own.
+    _ = catch_unwind(AssertUnwindSafe(|| show(&mut world, 11, &lost)));
+    let (is_up, record) = (world.state.view.is_up(NodeId(3)), &world.state.members[&NodeId(3)]);
+    assert!(
+        is_up || record.standing.is_none(),
+        "open bug: recall-keeps-an-evicted-voters-standing"
+    );
 }
 
 #[test]
