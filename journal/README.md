@@ -25,9 +25,9 @@ These twenty decisions matter most.
 ## Speed and size
 
 13. [A lookup takes the first majority](majority-read.md), so a stalled leader does not hold it up.
-14. [One scheduler](one-scheduler.md) shares each disk between clients and background work.
+14. [One scheduler](one-scheduler.md) shares each disk between clients and background work, and [jobs go before rebuilds](jobs-go-first.md).
 15. [Relays merge calls to a crowded range](relays.md), after 59% of requests failed on 995 machines.
-16. [Groups share few triples of nodes](few-triples.md), which makes a loss rarer and larger.
+16. [Large chunks are stored as shards](shards.md), by default since 3+3 [cost writes no p99 on 45 machines](forty-five-machines.md).
 17. [Each disk is a member of its own](several-disks.md), so every rule for a node holds for a disk.
 
 ## Changing it safely
