@@ -142,7 +142,9 @@ async fn open(api: &Api, args: OpenArgs, session: &Session) -> Result<()> {
         let noted = ClusterDir::open_to_change(&folder)
             .and_then(|cluster| cluster.note_stolen_nodes(std::slice::from_ref(&incident)));
         if let Err(why) = noted {
-            eprintln!("The cluster's folder learns of this only with `keyfall pki renew`: {why:#}");
+            eprintln!(
+                "The cluster's folder learns of this only with `keyfall pki new-ca`: {why:#}"
+            );
         }
     }
     while !incident.contained {

@@ -13,7 +13,7 @@ use keyfall_types::Timestamp;
 use serde::Serialize;
 
 use super::{ClusterDir, DirArg, NodeEntry, attestation};
-use crate::client::Https;
+use crate::client::{Api, Https};
 use crate::exit;
 use crate::operate::{Session, incident};
 use crate::output::{self, Output};
@@ -83,7 +83,15 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     };
     let trust = Trust::load(&cluster.trust_path())?.fingerprint();
     let body = PkiStep { step: step.into(), trust };
-    let told = cluster.tell(session, async |api| api.post("/pki-steps", &body).await).await;
+    let record = async |api: &Api| {
+        // A new CA counts for an incident once control has recorded it. The folder must know the stolen
+        // nodes by then, since control may not answer during the renewal.
+        if step == "new-ca" {
+            cluster.note_stolen_nodes(&incident::all_known(api).await?)?;
+        }
+        api.post("/pki-steps", &body).await
+    };
+    let told = cluster.tell(session, record).await;
     if let Some(why) = told.unwrap_or_else(|refusal| Some(format!("{refusal:#}"))) {
         eprintln!("This step is NOT in the audit: {why}");
     } else if step != "renew" && cluster.path().join(DROP_UNRECORDED).try_exists()? {

@@ -109,11 +109,15 @@ fn a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed() {
     cluster.run("incident open --storage-node storage-4 --yes");
     let token = || cluster.try_run("node token storage-4 --dir .");
     assert_says(token(), 1, &["reported as stolen"]);
-    // As if the theft had been reported from a machine that lacks the cluster's folder.
-    std::fs::remove_file(cluster.dir().join("stolen.toml")).unwrap();
     let identity = cluster.dir().join("nodes/storage-4/identity");
     let files = || ["node.pem", "s3.pem"].map(|it| std::fs::read(identity.join(it)).unwrap());
     let stolen = files();
+    // As if the theft had been reported from a machine that lacks the cluster's folder.
+    for step in ["renew", "new-ca"] {
+        std::fs::remove_file(cluster.dir().join("stolen.toml")).unwrap();
+        cluster.run(&format!("pki {step} --dir ."));
+        assert_says(token(), 1, &["reported as stolen"]);
+    }
     replace_ca(&cluster);
     await_done(&cluster, "ca");
     cluster.run("incident waive s3-ca access-keys sealing-keys --reason Drill --yes");
