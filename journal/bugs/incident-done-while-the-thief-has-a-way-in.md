@@ -15,3 +15,13 @@
 **The renewal gave the stolen node certificates from the new CAs,** and `node token` printed them. One delivery to every host, of which a taken-over one still answered, let the thief pose as the cluster again, beside a closed incident. The cluster's folder now lists stolen nodes, and issues them nothing. `incident open` and `pki renew` bring that list up to date. Asking control each time would have failed open while control is down. `a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed` checks it.
 
 **`status` advised a waiver of the access keys** "if no key node or backup was read", which holds after a storage node's theft. Following that closed the incident. While an incident awaits that step, the advice now names the theft, and no waiver.
+
+## Found by starting copies of stolen nodes
+
+**A certificate took a stolen node's word.** An evicted node that says it has erased its disk is left out of certificates. A stolen one said so too, while a copy of its disk still had the chunks, so the certificate listed nothing and got no addendum of the theft. Certificates now list a stolen node's disks by the time of their eviction alone, and count no stolen key node among those that erased a key. Refusing the report instead would have changed how a node that comes back rejoins. `a_certificate_takes_no_stolen_nodes_word_that_it_has_erased_its_disk` and its twin for key nodes check it.
+
+**A stolen voter joined a restored control, and fetched the key that had replaced the stolen one.** A backup from before the theft names it as a voter, and its identity is valid until the CA is replaced. Control learns of the eviction only from the storage nodes, and by then the node has voted and may have led. The incident went on showing `tenant-keys` as done. Denying it keys from that moment would be too late for a node that leads, so control opens a second incident, whose jobs replace every key again. `a_stolen_voter_that_joins_a_restored_control_gets_a_new_incident` checks it.
+
+**The folder could miss a theft.** If the incident was opened from another machine and control did not answer `pki renew`, the stolen node got an identity under the new CA, and the step `ca` still ended. `pki new-ca` now reads the incidents before control records it, so the folder knows of every theft for which that CA counts.
+
+**`status` advised `node resume`** for a stolen node whose copy had started, and went on doing so after the incident had closed. It now says nothing of that node. `status_does_not_advise_taking_back_a_stolen_node` checks it.

@@ -120,6 +120,11 @@ impl ClusterView {
         }
     }
 
+    /// Whether a thief still has this disk's node, even if the incident has closed.
+    pub fn is_with_thief(&self, disk: NodeId) -> bool {
+        self.thefts.values().any(|it| it.missing_node() == Some(disk.node().first_disk()))
+    }
+
     pub fn stolen_disks(&self, theft: &Theft) -> Vec<NodeId> {
         theft.stolen().node().into_iter().flat_map(|id| self.disks_of(id.node())).collect()
     }

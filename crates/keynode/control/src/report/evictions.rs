@@ -128,8 +128,10 @@ impl Reporter {
         range.voters.iter().copied().enumerate().filter(is_present).map(|(_, id)| id).collect()
     }
 
+    /// A stolen node is meant to get no key, so that is no problem.
     fn sealed_disk(&self, node: NodeId) -> Option<Blocker> {
         let waits = self.state.view.condition(node).has_erased_all
+            && !self.state.view.is_with_thief(node)
             && self.state.members[&node].unerased_since.is_some();
         let advice = || {
             format!(

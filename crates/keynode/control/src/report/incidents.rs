@@ -183,8 +183,8 @@ impl Reporter {
             TheftStep::BackupKey => waiting(format!(
                 "Voters keep backups that may be under the stolen key, so those get no new key: {}. \
                  Make a new key with `keyfall backup public-key`. Give each voter that and a new `dir` in \
-                 `[backup]`, and restart it. Then run `keyfall backup forget PLACE` for each of those. If \
-                 none is under the stolen key, waive this step.",
+                 `[backup]`, and restart it. Once the new backups are current, erase the old folders, which \
+                 the stolen key still opens, and run `keyfall backup forget PLACE` for each. If none is under the stolen key, waive this step.",
                 self.state.backups.backups_under_stolen_key(theft).join(", ")
             )),
             TheftStep::SealingKeys => waiting(format!(

@@ -74,7 +74,7 @@ fn rule_11_an_image_that_counted_on_alone_does_not_pass_for_a_later_start() {
     assert!(world.state.jobs.values().all(|job| job.reports.is_empty()));
 }
 
-fn outstanding_after_a_job(world: &mut World) -> Vec<String> {
+pub fn outstanding_after_a_job(world: &mut World) -> Vec<String> {
     world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
     world.prove();
     world.report_keys(&KEY_NODES);

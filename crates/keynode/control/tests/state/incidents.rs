@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keyfall_control::report;
 use keyfall_control::state::{Command, KeyCommand, KeyOrder};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
@@ -10,8 +11,9 @@ use keyfall_proto::operator::{
     Tenants, Webhook, WebhookChange, WebhookSecret,
 };
 use keyfall_proto::view::{Stolen, Theft, TheftStep};
-use keyfall_types::{Fingerprint, NodeId};
+use keyfall_types::{Fingerprint, NodeId, Timestamp};
 
+use crate::disks::outstanding_after_a_job;
 use crate::successors::rotate;
 use crate::world::{KEY_NODES, TENANT, World, order};
 
@@ -281,4 +283,91 @@ fn a_stolen_backup_under_an_unknown_name_may_be_any_known_one() {
         assert!(!begin(&mut world, "key-1:/a") && begin(&mut world, "key-1:/new"));
         assert_eq!(!begin(&mut world, "key-1:/b"), other_is_refused);
     }
+}
+
+/// Evicts the node, which then says that it has erased its disk.
+fn evict_and_erase(world: &mut World, id: u32) {
+    world.report_keys(&KEY_NODES);
+    world.change_node(id, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    assert!(world.state.view.is_evicted(NodeId(id)));
+    let incarnation = world.start(id).disk.incarnation;
+    world.apply(Command::DiskErased(NodeId(id), incarnation)).unwrap();
+}
+
+#[test]
+fn a_certificate_takes_no_stolen_nodes_word_that_it_has_erased_its_disk() {
+    for is_stolen in [false, true] {
+        let mut world = World::new(5);
+        if is_stolen {
+            administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(11))));
+        }
+        evict_and_erase(&mut world, 11);
+        assert_eq!(
+            outstanding_after_a_job(&mut world),
+            Vec::from_iter(is_stolen.then_some("node-11"))
+        );
+        assert!(outstanding_after_a_job(&mut world).is_empty(), "it never had the next key");
+    }
+}
+
+#[test]
+fn a_certificate_takes_no_stolen_key_nodes_word_that_it_has_erased_a_key() {
+    assert_eq!(outstanding_after_a_job(&mut with_stolen_key_node()), ["node-3"], "as a member");
+    let mut world = with_stolen_key_node();
+    shut_out(&mut world);
+    world.finish_departures();
+    let (id, view) = (NodeId(KEY_NODES[2]), &world.state.view);
+    assert!(view.is_former_key_node(id));
+    world.apply(Command::DiskErased(id, view.nodes[&id].incarnation)).unwrap();
+    // It never had the key that the second job destroys.
+    for (serial, named) in [(1, &["node-3"][..]), (2, &[])] {
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        world.report_keys(&[1, 2]);
+        world.report_clean(&[11, 12, 13]);
+        world.pass_surveys();
+        world.report_keys(&[1, 2]);
+        world.apply(Command::Certify { serials: vec![serial], heads: Vec::new() }).unwrap();
+        let outstanding = report::certificate(&world.state, serial).unwrap().disks_outstanding;
+        assert_eq!(Vec::from_iter(outstanding.iter().map(|disk| &*disk.node)), named);
+    }
+}
+
+#[test]
+fn status_does_not_advise_taking_back_a_stolen_node() {
+    for is_stolen in [false, true] {
+        let mut world = World::new(5);
+        if is_stolen {
+            administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(11))));
+        }
+        let copy = world.disks[&11];
+        evict_and_erase(&mut world, 11);
+        let start = world.state.view.nodes[&NodeId(11)].start;
+        world.apply(Command::CatalogsErased((NodeId(11), start))).unwrap();
+        world.disks.insert(11, copy);
+        world.start(11);
+        let problems = world.reporter().cluster_status().problems;
+        assert_eq!(problems.iter().any(|it| it.kind == "sealing-key-withheld"), !is_stolen);
+    }
+}
+
+#[test]
+fn a_stolen_voter_that_joins_a_restored_control_gets_a_new_incident() {
+    let mut world = World::new(3);
+    let (backup, stolen) = (world.state.clone(), Stolen::KeyNode(NodeId(KEY_NODES[2])));
+    administer(&mut world, Administration::OpenIncident(stolen.clone()));
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    world.reprotect();
+    let earlier = world.state.view.clone();
+    world.add_access_key(TENANT, "LATER").unwrap();
+    let last = world.state.view.clone();
+    for (voters, incidents) in [(&KEY_NODES[..2], 1), (&KEY_NODES, 2)] {
+        world.restore_voters(&backup, Timestamp(1 << 40), voters);
+        world.answer(11, Memory::of(earlier.clone()));
+        (12..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+        assert_eq!(world.state.view.thefts.len(), incidents);
+    }
+    let again = &world.state.view.thefts[&2];
+    assert!(*again.stolen() == stolen && !again.is_contained());
 }

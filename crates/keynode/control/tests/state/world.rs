@@ -209,10 +209,15 @@ impl World {
 
     /// Every voter has lost its disk, and is restored.
     pub fn lose_control_at(&mut self, backup: &State, now: Timestamp) {
+        self.restore_voters(backup, now, &KEY_NODES);
+    }
+
+    /// Every voter has lost its disk, and only these start again.
+    pub fn restore_voters(&mut self, backup: &State, now: Timestamp, voters: &[u32]) {
         (self.state, self.copy, self.now) = (State::default(), Default::default(), now);
         let bytes = Backup(backup.clone()).encode();
         self.apply(Command::Restore(BackupPiece { is_first: true, is_last: true, bytes })).unwrap();
-        KEY_NODES.into_iter().for_each(|id| _ = self.wipe(id));
+        voters.iter().for_each(|id| _ = self.wipe(*id));
     }
 
     /// The planner then makes the code's groups, if the cluster is large enough.

@@ -213,11 +213,13 @@ impl Evidence {
         let (mut erased_on, mut unconfirmed) = (Vec::new(), Vec::new());
         let is_key_node = |id: &NodeId| view.nodes[id].kind != NodeKind::Storage;
         for (id, record) in members.iter().filter(|(id, _)| is_key_node(id)) {
-            let had_left = record.unerased_since.is_some_and(|since| since < facts.revision);
+            let left_at = members.evicted_unerased_at(view, *id);
+            let had_left = left_at.is_some_and(|since| since < facts.revision);
             if had_left || facts.evicted.contains(id) {
                 continue;
             }
-            let has_erased = record.keys.has_erased(facts.tenant, facts.revision);
+            let has_erased =
+                record.keys.has_erased(facts.tenant, facts.revision) && !view.is_with_thief(*id);
             if has_erased { &mut erased_on } else { &mut unconfirmed }.push(*id);
             if record.disk_replaced >= Some(facts.revision) && !facts.disks_replaced.contains(id) {
                 facts.disks_replaced.push(*id);

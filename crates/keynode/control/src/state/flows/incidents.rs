@@ -1,9 +1,10 @@
 //! Opening an incident, and judging across all machines whether each of its steps is done.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{Order, StepWaiver, StolenKind, Tenants};
+use keyfall_proto::operator::{Incident, Order, StepWaiver, StolenKind, Tenants};
 use keyfall_proto::view::{StepEnd, Stolen, Tenant, Theft, TheftStep};
 use keyfall_types::{KeyVersion, NodeId, TenantId};
 
@@ -48,6 +49,18 @@ impl State {
             self.evidence.note_theft(cx!(self));
         }
         Ok(())
+    }
+
+    /// A stolen key node has joined a restored control that had not yet heard of its eviction. It may
+    /// have got the keys that replaced the stolen ones, so the whole answer begins again.
+    pub(super) fn note_return_of_thief(&mut self, id: NodeId) {
+        let are_contained = incidents::thefts_of_node(&self.view, id).all(|it| it.1.is_contained());
+        if self.view.is_with_thief(id) && are_contained {
+            let reason = Some("the stolen node rejoined after a restore".into());
+            let incident = Some(Arc::new(Incident { reason, ..Incident::default() }));
+            let order = Order { incident, ..by_cluster() };
+            _ = incidents::add_incident(cx!(self), &order, Stolen::KeyNode(id), BTreeSet::new());
+        }
     }
 
     /// Whether the step was done, and a restore has brought back the stolen secrets that it replaced.

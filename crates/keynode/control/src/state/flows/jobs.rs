@@ -94,8 +94,9 @@ impl State {
             (proof.counts.exposed_versions, proof.counts.exposed_digest) = Default::default();
         }
         let made = Some(since);
-        let evicted = self.members.iter().filter(|(node, record)| {
-            record.unerased_since >= made && !job.reports.contains_key(&node.disk())
+        let evicted = self.members.iter().filter(|(node, _)| {
+            self.members.evicted_unerased_at(&self.view, **node) >= made
+                && (self.view.is_with_thief(**node) || !job.reports.contains_key(&node.disk()))
         });
         let disks_replaced = self.members.iter().filter(|(_, record)| record.disk_replaced >= made);
         let swapped =

@@ -120,6 +120,9 @@ impl State {
         if self.view.is_evicted(id) {
             return;
         }
+        if self.recovery.has_started_since_restore(&self.view, id) {
+            self.note_return_of_thief(id);
+        }
         let votes = self.view.nodes[&id].kind == NodeKind::KeyVoter;
         if !votes
             && !self.recovery.has_started_since_restore(&self.view, id)

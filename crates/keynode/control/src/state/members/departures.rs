@@ -87,6 +87,18 @@ impl Members {
         record.departure.as_ref().is_some_and(|it| told_earlier || empty_at >= Some(it.since))
     }
 
+    /// When the node was evicted, unless its disk is known to be erased. A stolen node's word on that
+    /// does not count, since the thief may say anything and may have a copy.
+    pub(in crate::state) fn evicted_unerased_at(
+        &self,
+        view: &ClusterView,
+        id: NodeId,
+    ) -> Option<Revision> {
+        let record = &self.records[&id];
+        let is_stolen = view.is_evicted(id) && view.is_with_thief(id);
+        record.unerased_since.max(is_stolen.then_some(record.evicted_at))
+    }
+
     /// Call this whenever a departure begins or a node's standing changes. A standing ends with its
     /// lease, but a drain must go on waiting while its node restarts.
     pub(super) fn note_log_hand_over(&mut self, view: &ClusterView, id: NodeId) {
