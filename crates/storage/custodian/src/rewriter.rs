@@ -33,6 +33,9 @@ const READ_AT: usize = BLOCK_BYTES;
 const BLOCKS_PER_OUTPUT: usize = 2;
 /// There a job fills one output at a time, so that so many reads, and then writes, share a seek.
 const BLOCKS_ON_HARD_DISK: usize = 4;
+/// Moves earn their turns by a job's bytes. A smaller output of a small job is mostly syncs and unlinks,
+/// so an order for many such tenants would stop a rebuild on a disk that it hardly uses.
+const LEAST_BYTES_BEFORE_MOVES: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RewriteError {
@@ -183,9 +186,12 @@ impl Rewriter {
             // It goes first only once it has space, which other work may have to bring.
             let reserved = self.reserve(&rest, steered).await?;
             let part = take_part(&mut rest, reserved.0.bytes);
+            let bytes = amount_of(part.iter().flat_map(|s| &s.listing.copies)).bytes;
+            let is_slight = class == Class::SmallJob && bytes < LEAST_BYTES_BEFORE_MOVES;
+            let moves = (!is_slight).then(|| self.opener.store.scheduler());
             tokio::select! {
                 biased;
-                never = steered.keep_ahead(self.opener.store.scheduler()) => match never {},
+                never = steered.keep_ahead(moves) => match never {},
                 rewritten = self.rewrite_part(part, reserved, key, class, steered) => rewritten?,
             }
             // If the rest of a source's copies were dropped meanwhile, its file has just gone.

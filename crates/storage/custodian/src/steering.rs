@@ -76,16 +76,16 @@ impl Steered {
         self.blocks.as_ref().is_some_and(|lane| lane.serves_more_urgent(*self.rank.borrow()))
     }
 
-    /// Holds moves and less urgent jobs back, also between this job's blocks. Nobody is in a hurry for a
-    /// routine job, or for one under a limit.
-    pub async fn keep_ahead(&self, scheduler: &Scheduler) -> Infallible {
+    /// Holds less urgent jobs back, and the moves of `moves`, also between this job's blocks. Nobody is in
+    /// a hurry for a routine job, or for one under a limit.
+    pub async fn keep_ahead(&self, moves: Option<&Scheduler>) -> Infallible {
         let mut ranks = self.rank.subscribe();
         loop {
             let rank = *ranks.borrow_and_update();
             let lane =
                 self.blocks.as_ref().filter(|_| !rank.is_routine && self.limit_of_pass().is_none());
-            let _ahead =
-                lane.map(|lane| (lane.hold_others_back(rank), scheduler.go_before_moves()));
+            let _ahead = lane
+                .map(|lane| (lane.hold_others_back(rank), moves.map(Scheduler::go_before_moves)));
             _ = ranks.changed().await;
         }
     }

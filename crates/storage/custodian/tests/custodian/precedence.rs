@@ -70,6 +70,19 @@ async fn moves_yield_to_a_sweep_unless_it_is_routine_or_under_a_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn after_its_head_start_a_small_job_holds_moves_back_only_for_an_output_of_some_size() {
+    for (copy_bytes, yields) in [(100, false), (100_000, true)] {
+        let node = Node::start(MemoryDisk::new(1 << 30), view(1)).await;
+        node.fill(40, copy_bytes).await;
+        revoke_and_stop_at_first_output(&node, view(2)).await;
+        sleep(5 * SECOND).await;
+        assert_eq!(do_moves_yield(&node).await, yields, "copies of {copy_bytes} bytes");
+        node.disk.release_jobs();
+        node.swept(2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_that_yields_gets_its_first_copies_before_its_call_times_out() {
     let node = Node::new().await;
     let chunks = node.fill(200, 100).await;
