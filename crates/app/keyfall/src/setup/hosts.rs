@@ -97,10 +97,12 @@ pub fn init(args: Init, out: Output) -> Result<()> {
     }
     let cluster = ClusterDir::create(&args.at.dir, inventory)?;
     report(&cluster, &cluster.inventory.nodes, out)?;
+    // Control makes the coded groups as the cluster starts, and no later setting removes them.
     if let code @ (Code::ThreePlusThree | Code::FourPlusTwo) = cluster.inventory.settings.code {
         eprintln!(
-            "Large objects get the erasure code {code}. For three copies, which take more space \
-             and outlast two zones of three, run `keyfall settings set code=copies` before you store any."
+            "Large objects get the erasure code {code}, so six storage nodes must stay for good. \
+             Three copies take more space, but need only three nodes and outlast two zones of three. \
+             For those, start no node, and run `init` again with a new folder and `--set code=copies`."
         );
     }
     eprintln!(

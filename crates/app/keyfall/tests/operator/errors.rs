@@ -242,7 +242,7 @@ fn setting_up_voters_warns_of_a_shared_zone_and_of_a_missing_backup() {
 }
 
 #[test]
-fn a_new_cluster_gets_a_code_only_if_it_would_still_fit_after_the_loss_of_a_node() {
+fn a_new_cluster_gets_a_code_only_if_it_would_still_fit_after_the_loss_of_a_node_or_a_zone() {
     let code = |zones: &str, options: &str| {
         let dir = TempDir::new().unwrap();
         let storage = Vec::from_iter(zones.chars().map(|zone| format!("127.0.0.1@{zone}")));
@@ -251,13 +251,15 @@ fn a_new_cluster_gets_a_code_only_if_it_would_still_fit_after_the_loss_of_a_node
         assert_eq!(status, 0, "{said}");
         let genesis = fs::read_to_string(dir.path().join("c/nodes/key-1/genesis.toml")).unwrap();
         let code = toml::from_str::<Genesis>(&genesis).unwrap().settings.code;
-        assert_eq!(said.contains("erasure code"), code != Code::Copies, "{said}");
+        for words in ["erasure code", "six storage nodes must stay", "`--set code=copies`"] {
+            assert_eq!(said.contains(words), code != Code::Copies, "{said}");
+        }
         code
     };
-    for zones in ["aaabbbccc", "aabbccdd", "abcdefgh"] {
+    for zones in ["aaabbbccc", "aabbccdd", "abcdefgh", "aaabbccdd"] {
         assert_eq!(code(zones, "--set lease=6s"), Code::ThreePlusThree, "{zones}");
     }
-    for zones in ["abc", "abcdefg", "aaabbbcc", "aaaaabbbbbc"] {
+    for zones in ["abc", "abcdefg", "aaabbbcc", "aaaaabbbbbc", "aaabbccd", "aaaabcdef"] {
         assert_eq!(code(zones, ""), Code::Copies, "{zones}");
     }
     assert_eq!(code("abcdefgh", "--set code=copies"), Code::Copies);

@@ -45,7 +45,8 @@ pub fn shortage(state: &State, code: Code) -> Option<Shortage> {
 }
 
 /// The code of a new cluster, from the zone of each storage node: 3+3 if the cluster could lose any one
-/// node and still have no [`shortage`]. `journal/forty-five-machines.md` has what that code costs.
+/// node and still have no [`shortage`], and any one zone and still fill every seat, as a job needs.
+/// `journal/forty-five-machines.md` has what that code costs.
 pub fn default_code(zones: &[&str]) -> Code {
     let code = Code::ThreePlusThree;
     let fits_without = |lost: usize| {
@@ -53,7 +54,8 @@ pub fn default_code(zones: &[&str]) -> Code {
         fewest_in_one_zone(rest, code.seats()) <= code.seats_per_zone()
     };
     let is_large = zones.len() > fewest_nodes(code) && (0..zones.len()).all(fits_without);
-    if is_large { code } else { Code::Copies }
+    let fills_seats_without = |lost| zones.iter().filter(|it| *it != lost).count() >= code.seats();
+    if is_large && zones.iter().all(fills_seats_without) { code } else { Code::Copies }
 }
 
 fn fewest_nodes(code: Code) -> usize {
