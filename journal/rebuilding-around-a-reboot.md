@@ -33,3 +33,14 @@ between the takers. Control's test had missed that, since it ended all moves in 
 
 **Tests.** Without the check of space, `a_job_has_a_zone_rebuilt_early_only_if_all_of_it_fits` and `an_early_rebuild_does_not_fill_the_one_node_that_keeps_the_zones_apart` fail. If the node drops its copies,
 the scenario `a_node_that_returns_during_a_job_keeps_its_copies_and_fetches_only_what_is_new` does. No test has the store's limit during a job; `test_a_rebuild_leaves_space_for_clients` has it without one.
+
+## Shards are not rebuilt early
+
+Once new clusters had the code 3+3, `large-reboot_copies_the_node_twice` sent 2.90 times the node's 31 MB, against 1.07 times 43 MB with copies. Nothing went back, but each shard is decoded from three others.
+
+| Option | Cost |
+|---|---|
+| Leave it | Each reboot of over a minute during a job sends three or four times the node's shards |
+| Rebuild a down node's shards only from `evict_after` on (chosen) | A job beside a dead node copies its own share of shards after `evict_after`, not before. That is at most nine minutes later, by default |
+
+A sick node that is up is still relieved early. `a_job_has_a_down_nodes_copies_rebuilt_early_but_not_its_shards` fails without the change.

@@ -130,9 +130,16 @@ impl<'a> Mover<'a> {
         let unmoved = self.state.view.groups.values().flat_map(|group| {
             let unmoved =
                 group.nodes().filter(|node| group.moving.is_none_or(|step| step.from != *node));
-            unmoved.filter(|node| early.contains(node)).map(|_| group.code())
+            let going = unmoved.filter(|node| self.goes_early(&early, group.code(), *node));
+            going.map(|_| group.code())
         });
         if fitting.fits_all(unmoved) { early } else { BTreeSet::new() }
+    }
+
+    /// A down node's shards wait until it is overdue, and deputies then serve the jobs first.
+    /// To decode them sends several times their bytes, in vain if the node was only rebooting.
+    fn goes_early(&self, early: &BTreeSet<NodeId>, code: Code, node: NodeId) -> bool {
+        early.contains(&node) && (code == Code::Copies || self.state.view.is_up(node))
     }
 
     /// Each group is judged by itself, whether or not its member may be evicted yet.
@@ -163,7 +170,7 @@ impl<'a> Mover<'a> {
             view.nodes[node].membership != Membership::Member
                 || view.condition(*node).catalog_only
                 || overdue.contains(node)
-                || early.contains(node)
+                || self.goes_early(&early, code, *node)
                 || (!filled && spreads_refill(code, *node) && refills_slowly())
         };
         let serves = |member: &GroupMember| member.filled && view.is_fit(member.node);

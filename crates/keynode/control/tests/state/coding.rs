@@ -356,3 +356,22 @@ fn a_forgotten_group_is_made_again_with_its_code() {
         assert_apart(&world);
     }
 }
+
+#[test]
+fn a_job_has_a_down_nodes_copies_rebuilt_early_but_not_its_shards() {
+    for code in SHARDED {
+        let (mut world, down) = (coded(code, 12, zones_for(code)), NodeId(11));
+        let seats = |world: &World, code| {
+            world.state.view.groups_with(code).filter(|(_, it)| it.has_member(down)).count()
+        };
+        let evict_after = world.state.view.settings.evict_after;
+        world.reprotect();
+        world.kill(down.0);
+        world.pass(evict_after / 2);
+        world.finish_group_moves();
+        assert_eq!((seats(&world, Code::Copies), seats(&world, code)), (0, 30), "{code}");
+        world.pass(evict_after / 2);
+        world.finish_group_moves();
+        assert_eq!(seats(&world, code), 0, "{code}");
+    }
+}
