@@ -85,4 +85,4 @@ raises the bar for what the compiler treats as hot.
 | A cheaper load generator | A read takes it one write, 1.5 reads and 2.6 waits, and signing and checking are under a quarter of its CPU |
 
 **The settings moved into the binary,** as the symbol that the allocator reads, because `cargo install` from a registry or git ignores `.cargo/config.toml`. `stats_print` shows the same options both ways.
-It also shows a thread cache's limit of 32 KiB both ways, and not the 256 KiB that is asked for. Why is not known, so do not credit that option with any gain.
+It also shows a thread cache's limit of 32 KiB both ways, and not the 256 KiB that is asked for. jemalloc 5.4 caps it there, so [the option went](profile-of-a-request.md).
