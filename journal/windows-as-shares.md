@@ -108,10 +108,51 @@ Later runs of both builds met a load average of 200, which overloaded them.
 | At five times | 1,147, 1,507 | 1,245, 2,359 |
 
 A window therefore stays while its gateway refuses requests, and a backlog of over 250 is not let go. In six cases of the model the quiet p99 was 17 to 47 before, 26 to 61 in the first form, and is 17 to 48.
-That is still a little worse at five times the peak: 24 to 27 against 19 to 21. **This last change has not run on real nodes.**
+That is still a little worse at five times the peak: 24 to 27 against 19 to 21.
+
+## A second look
+
+The final form took turns with release 0.3.0, on eight cores of their own while the machine's load average was 50 to 90. `bench/overload` had five seconds a step, and two cores for the servers. No answer was wrong.
+
+| `bench/overload` | 0.3.0 | Shares |
+|---|---|---|
+| The peak, a second | 1,837 / 2,225 / 2,072 | 2,010 / 2,106 / 1,927 |
+| Served at twice that | 986 / 1,002 / 1,091 | 1,154 / 1,217 / 1,058 |
+| The quiet read p99 | 254 / 229 / 385 | 233 / 188 / 287 |
+| The quiet write p99 | 508 / 434 / 377 | 459 / 377 / 426 |
+| Served at five times | 679 / 515 / 719 | 668 / 540 / 463 |
+| The quiet read p99 | 319 / 1,114 / 500 | 393 / 606 / 1,507 |
+| The quiet write p99 | 516 / 1,835 / 737 | 836 / 1,311 / 1,769 |
+| Quiet requests refused | 0 / 0 / 1 | None |
+
+They are alike at twice the peak. At five times the runs overlap, but the middle one is worse with shares. Other builds ran too:
+
+| Build | The peak | At twice: served, quiet read and write p99 | At five times |
+|---|---|---|---|
+| e873cc1c | 2,178 | 873, 96, 176 | 367, 836, 1,114 |
+| A slightly earlier one with shares | 2,163 | 1,138, 295, 541 | 545, **3,998, 4,129** |
+| A trial of [two](bugs/small-requests-wait-behind-turns.md) [changes](bugs/stall-passes-for-a-flood.md), neither kept as it was | 2,097 | 957, 426, 655 | 777, and **12 quiet requests were refused** |
+| The same again | 2,167 | 1,378, 184, 295 | 677, 451, 918 |
+
+So at five times the peak, two of six runs with shares held the quiet tenant for over 3 s. The cause is not known. The second had opened about twice the usual number of connections.
+
+| `large-noisy_tenant` | 0.3.0 | Shares | The trial |
+|---|---|---|---|
+| The quiet p99, which should be under 50 | 76 / 66 / 54 | **45 / 46 / 47** | 35 |
+| Its median read | 19 / 17 / 16 | 8.4 / 8.4 / 10.5 | 8.2 |
+| The flood's PUTs a second | 1,212 / 1,238 / 1,376 | 1,082 / 1,039 / 1,136 | 1,172 |
+
+| One run each | Result |
+|---|---|
+| `large-downloads_starve_other_tenants` | Holds. The quiet reads' median went from 3.0 to 4.1, and their p99 from 5 to 11. In the trial, from 2.7 to 3.6 and from 4 to 9 |
+| `tail-stalling_leaders_hold_writes` | Holds. The p99 of reads went from 5 to 9, and of writes from 18 to 16. It was 94 in the first ten seconds |
+| `tail-own_disk_stops_the_gateway` | Holds. The longest request took 88 |
+
+**A downloading tenant can pay more than two fifths.** On shared cores, 64 clients at one gateway finished 738 / 880 / 778 / 801 downloads of 8 MiB in twelve seconds. With e873cc1c they finished 2,554 / 2,599, and with 0.3.0, 1,717. Ten clients finished 2,153 against e873cc1c's 3,181.
 
 ## Limits
 
 - A new steady load whose first second is slow is timed up to three times before it is let go. Its p99 in the model is just under its test's 500 ms, and 510 to 560 at four of eight settings of the clock.
 - A load that floods with under 280 requests at a gateway before any neighbour comes passes for usual.
 - None of this has run on many machines. Gateways whose clocks differ by over a tenth of a second time apart.
+- In a model whose cores are three quarters busy, a usual load waits up to 1.5 s after a stall of 1.2 s beside others, and 0.9 s alone.

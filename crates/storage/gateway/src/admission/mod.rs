@@ -85,6 +85,8 @@ struct Load {
     in_cluster: u64,
     /// What has arrived since the queue began to grow.
     ticks_of_work: f32,
+    /// The arrivals that a stall has kept away. They are no flood, though a busy node takes them in slowly.
+    missed: f32,
     /// The most that were admitted in `TICKS`, of late.
     best_rate: f32,
     overloaded_until: u64,
@@ -112,6 +114,11 @@ impl Load {
     fn advance_to(&mut self, now: u64) {
         let idle_ticks = now.saturating_sub(self.now + TICKS as u64);
         if idle_ticks > 0 {
+            let silence = TICK.mul_f32((now - self.now) as f32);
+            let usual = self.usual_arrivals * silence.div_duration_f32(WINDOW);
+            // With nothing under way, the clients may only have paused.
+            let is_stall = self.in_cluster > 0 && silence < PATIENCE;
+            self.missed = if is_stall { usual * UNUSUAL_FROM_TIMES } else { 0.0 };
             self.usual_arrivals *= USUAL_KEPT_A_CALM_TICK.powf(idle_ticks as f32);
         }
         for number in self.now.max(now.saturating_sub(TICKS as u64)) + 1..=now {
@@ -134,7 +141,9 @@ impl Load {
             // Slow requests end about as fast as they stall. In a failover they pile up.
             let stalled: i64 = self.ticks.iter().map(|tick| tick.stalled).sum();
             let is_growing = is_growing && stalled < ALWAYS_AT_WORK as i64 / 2;
-            let work = self.tick(number - 1).arrived as f32 / self.best_tick() as f32;
+            let arrived = self.tick(number - 1).arrived as f32;
+            let work = (arrived - self.missed).max(0.0) / self.best_tick() as f32;
+            self.missed = (self.missed - arrived).max(0.0);
             let work = work.min(OVERLOADED_AT_TICKS_OF_WORK / 3.0);
             self.ticks_of_work = if is_growing { self.ticks_of_work + work } else { 0.0 };
             *self.tick(number) =

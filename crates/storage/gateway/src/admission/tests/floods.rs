@@ -159,3 +159,60 @@ async fn the_reference_load_waits_no_longer_beside_others_than_alone_in_a_job_or
     }
     assert!(seen.iter().all(|(alone, beside)| *beside <= alone.mul_f32(1.1) + ms(1)), "{seen:?}");
 }
+
+/// A steady load fills half of two cores, and its machine stands still for 1.2 s. The gateway then takes
+/// `accept_ms` to read what came meanwhile. Returns how many requests are refused.
+async fn refusals_after_a_stall(seed: u64, accept_ms: u64, others: u64) -> usize {
+    let (gate, began, cores) = (gate(), Instant::now(), Semaphore::new(2));
+    let stall = 10_000 + seed * 130..11_200 + seed * 130;
+    let wake = || {
+        let now = began.elapsed().as_millis() as u64;
+        sleep(ms(if stall.contains(&now) { stall.end - now } else { 0 }))
+    };
+    let request = async |tenant: TenantId, sent_ms: u64, luck: f64| {
+        let read_ms = match stall.contains(&sent_ms) {
+            true => stall.end + (sent_ms - stall.start) * accept_ms / 1200,
+            false => sent_ms,
+        };
+        sleep_until(began + ms(read_ms)).await;
+        let Ok(_pass) = gate.admit(tenant).await else { return true };
+        let core = cores.acquire().await;
+        sleep(ms(5).mul_f64(-luck.ln())).await;
+        drop(core);
+        sleep(ms(5)).await;
+        wake().await;
+        false
+    };
+    let mut random = SmallRng::seed_from_u64(seed);
+    let load = (0..3400).map(|nth| {
+        let is_other = nth % 10 == 0 && others > 0;
+        let tenant = if is_other { TenantId(2 + nth / 10 % others) } else { GREEDY };
+        request(tenant, random.random_range(..16_000), random.random())
+    });
+    let under_way = request(GREEDY, stall.start - 1, 0.5);
+    join_all(load.chain([under_way])).await.into_iter().filter(|is_refused| *is_refused).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_stall_kept_away_is_no_flood_though_it_is_read_slowly() {
+    let mut seen = Vec::new();
+    for (accept_ms, others) in [(0, 10), (200, 0), (200, 10), (400, 0), (400, 10)] {
+        for seed in 0..4 {
+            seen.push(refusals_after_a_stall(seed, accept_ms, others).await);
+        }
+    }
+    assert!(seen.iter().all(|refused| *refused == 0), "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_that_follows_a_pause_of_its_clients_is_refused_at_once() {
+    for pause_s in [1, 3] {
+        let model = Model::new();
+        let (_, flood) = tokio::join!(
+            model.send(GREEDY, 500, 0..10),
+            model.send(GREEDY, 5000, 10 + pause_s..12 + pause_s)
+        );
+        let longest = flood.into_iter().map(|(_, took)| took).max().unwrap();
+        assert!(longest < ms(250), "{longest:?} after {pause_s} s");
+    }
+}

@@ -196,3 +196,27 @@ async fn a_page_does_not_wait_long_behind_its_tenants_stalled_writes() {
     let longest = longest_page(64, 7000).await;
     assert!(longest < ms(10), "{longest:?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: small-requests-wait-behind-turns"]
+async fn a_tenants_small_requests_do_not_wait_behind_its_listings() {
+    let site = Site::new(1, |_| ms(1));
+    let turns = Turns::new(site.gates[0].clone());
+    let page = async || {
+        let _core = site.cores.acquire().await;
+        sleep(ms(15)).await;
+    };
+    let lister = async |_| {
+        while site.began.elapsed().as_secs() < SECONDS {
+            let _pass = site.gates[0].admit(GREEDY).await.unwrap();
+            turns.take(GREEDY, PAGE, page()).await;
+        }
+    };
+    let (_, own, quiet) = tokio::join!(
+        join_all((0..100).map(lister)),
+        site.steady(GREEDY, 20, SECONDS),
+        site.steady(QUIET, 20, SECONDS)
+    );
+    let (own, quiet) = (p99(own[40..].to_vec()), p99(quiet[40..].to_vec()));
+    assert!(own <= quiet * 3, "open bug: small-requests-wait-behind-turns: {own:?}, {quiet:?}");
+}
