@@ -54,7 +54,7 @@ fn orders_for(
 ) -> Option<(Orders, Steering)> {
     let (fenced, newest) = (fenced.tenants.get(&tenant)?, newest.tenants.get(&tenant)?);
     let revoked = fenced.revoked_versions().collect();
-    Some((Orders { job: fenced.job?, revoked }, newest.pace()))
+    Some((Orders { job: fenced.job?, revoked, active: fenced.active }, newest.pace()))
 }
 
 async fn follow_jobs(all: Arc<AllSweeps>) {

@@ -57,6 +57,9 @@ pub struct Orders {
     pub job: Job,
     /// Their fences are stored.
     pub revoked: BTreeSet<KeyVersion>,
+    /// Each revocation changes this, and has control forget the disks' reports. One that names a version
+    /// of a routine job may change nothing else.
+    pub active: KeyVersion,
 }
 
 pub fn rank_of(job: &Job) -> Rank {
@@ -147,8 +150,14 @@ pub struct SweepTask {
     sweep: Arc<Sweep>,
     orders: watch::Receiver<Orders>,
     steering: watch::Receiver<Steering>,
-    /// The versions of the last clean report.
-    reported: BTreeSet<KeyVersion>,
+    /// The orders that the last clean report answered.
+    reported: Option<Orders>,
+}
+
+impl SweepTask {
+    fn has_answered(&self, orders: &Orders) -> bool {
+        orders.revoked.is_empty() || self.reported.as_ref() == Some(orders)
+    }
 }
 
 impl Task for SweepTask {
@@ -162,9 +171,9 @@ impl Task for SweepTask {
     }
 
     async fn step(&mut self) -> Result<Next, String> {
-        let (sweep, revoked) = (&self.sweep, self.orders.borrow_and_update().revoked.clone());
+        let (sweep, orders) = (&self.sweep, self.orders.borrow_and_update().clone());
         let is_paused = self.steering.borrow_and_update().paused;
-        if revoked == self.reported {
+        if self.has_answered(&orders) {
             return Ok(Next::Wait);
         } else if !sweep.segments_left().is_empty() {
             if is_paused {
@@ -177,8 +186,8 @@ impl Task for SweepTask {
             }
             sweep.make_pass().await;
         }
-        if sweep.segments_left().is_empty() && sweep.report(&revoked).await {
-            self.reported = revoked;
+        if sweep.segments_left().is_empty() && sweep.report(&orders.revoked).await {
+            self.reported = Some(orders);
             return Ok(Next::Wait);
         }
         Err(sweep.state.lock().trouble().unwrap_or_else(|| "segments are left".into()))
@@ -186,7 +195,7 @@ impl Task for SweepTask {
 
     async fn wait(&mut self) {
         // A node that leaves erases its files while its sweep is paused.
-        let is_reported = self.orders.borrow().revoked == self.reported;
+        let is_reported = self.has_answered(&self.orders.borrow());
         tokio::select! {
             biased;
             _ = self.orders.changed() => {}
@@ -214,7 +223,7 @@ impl Sweep {
 
     pub fn task(self: &Arc<Self>) -> SweepTask {
         let (orders, steering) = (self.orders.subscribe(), self.steered.steering.subscribe());
-        SweepTask { sweep: self.clone(), orders, steering, reported: BTreeSet::new() }
+        SweepTask { sweep: self.clone(), orders, steering, reported: None }
     }
 
     fn opener(&self) -> &Opener {
