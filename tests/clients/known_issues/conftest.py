@@ -11,6 +11,7 @@ import pytest
 from .lab import Lab
 from .verdicts import MISHAPS
 
+LOG_LINES_SHOWN = 30
 TIME_LIMIT_S = 120
 
 
@@ -21,6 +22,11 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
     except MISHAPS as error:
         pytest.skip(f"cannot make namespaces, which needs root: {error}")
     yield lab
+    # The logs end with the lab, and pytest shows this only for a test that has failed.
+    for log in sorted(lab.directory.glob("**/*.log")):
+        if (log.parent / "keyfall.toml").exists():
+            lines = log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
+            print(log, *lines, sep="\n")
     lab.dismantle()
 
 
