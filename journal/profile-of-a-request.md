@@ -31,7 +31,7 @@ Each change's own gain is the share of the samples that its functions had before
 | Lookups and reads of up to 256 KiB get a task only if they wait. The share is of making and ending tasks | A GET made 3.4 tasks | 1.6, 0.7 | 1.6, 1.5 |
 | The signing key is kept beside its secret | Deriving it was eight of ten HMAC steps | 2.0, 1.7 | 0.7, 0.6 |
 | Rare calls leave the hot futures. The share is of all copies and wipes | Those were 4 to 9 KB | 4.9, 4.7 | 4.0, 3.8 |
-| A peer that was not slow is scored without the clock | A GET scored peers 26 times. **No gain shows** | 0.85, 0.78 | 0.30, 0.28 |
+| A peer that was not slow is scored without the clock | A GET scored peers 26 times. **No gain shows, so it was reverted** | 0.85, 0.78 | 0.30, 0.28 |
 
 The allocator's option for cached blocks of 256 KiB went, since jemalloc 5.4 caps them at 32 KiB. That answers [an open question](allocator-and-build.md). Without the socket's buffer, the new step alone took the allocator and page faults from 3.6 to 2.6 for a GET, and from 3.8 to 3.0 for a PUT.
 

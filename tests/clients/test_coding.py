@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
 
 NODES = 7
-SIZES = [0, 4096, (64 << 10) - 1, 64 << 10, 133_001, MIB - 1, MIB + 1, 3 * MIB + 17]
+SIZES = [0, 4096, 133_001, (256 << 10) - 1, 256 << 10, MIB - 1, MIB + 1, 3 * MIB + 17]
 
 
 def write_each_kind(s3: S3Client, prefix: str) -> dict[str, bytes]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import signal
 from collections.abc import Generator, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -23,10 +24,9 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
         pytest.skip(f"cannot make namespaces, which needs root: {error}")
     yield lab
     # The logs end with the lab, and pytest shows this only for a test that has failed.
-    for log in sorted(lab.directory.glob("**/*.log")):
-        if (log.parent / "keyfall.toml").exists():
-            lines = log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
-            print(log, *lines, sep="\n")
+    with suppress(OSError):
+        for log in sorted(lab.directory.glob("nodes/*/keyfall.log")):
+            print(log, *log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:], sep="\n")
     lab.dismantle()
 
 

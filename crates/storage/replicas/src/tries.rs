@@ -10,10 +10,11 @@ use crate::placement::choose_group;
 const MOST_CODED_TRIES: u32 = 3;
 
 /// The code that the setting gives a chunk. For a smaller one, the further calls would cost more than
-/// the bytes save (journal/coding.md). The thresholds are in KiB where a full chunk has 1 MiB.
+/// the bytes save. 3+3 is a default, so it must not raise p99 beside a job either
+/// (journal/hundred-and-fifty-machines-with-a-code.md). The thresholds are in KiB where a full chunk has 1 MiB.
 pub fn code_for(view: &ClusterView, chunk_len: usize, full_len: usize) -> Code {
     match (view.write_code(), chunk_len * 1024 / full_len) {
-        (code @ Code::ThreePlusThree, 64..) | (code @ Code::FourPlusTwo, 128..) => code,
+        (code @ Code::ThreePlusThree, 256..) | (code @ Code::FourPlusTwo, 128..) => code,
         _ => Code::Copies,
     }
 }

@@ -32,7 +32,7 @@ const HOLDERS: u32 = 10;
 /// It is in no group.
 const SPARE: u32 = 6;
 const CODED: [Code; 2] = [Code::ThreePlusThree, Code::FourPlusTwo];
-const LARGE: usize = (128 << 10) + 1;
+const LARGE: usize = (256 << 10) + 1;
 const NEVER: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
@@ -163,7 +163,7 @@ impl Rig {
 
 #[tokio::test(start_paused = true)]
 async fn a_chunk_is_coded_from_its_codes_size_on_and_a_smaller_one_is_no_fallback() {
-    for (code, least) in CODED.into_iter().zip([64 << 10, 128 << 10]) {
+    for (code, least) in CODED.into_iter().zip([256 << 10, 128 << 10]) {
         let rig = Rig::new(code);
         for (len, expected) in [(1, Code::Copies), (least - 1, Code::Copies), (least, code)] {
             let chunk = rig.write(content(len)).await;
