@@ -72,7 +72,7 @@ const LONGEST_HARD_DISK_REST: Duration = ms(60);
 /// Or a disk whose cap allows bursts would be asked for all of one at once.
 const BLOCKS_PER_S: f64 = 120.0;
 /// Work that goes first waits for the blocks under way. And a disk only reads during a rewrite's first
-/// block, and only writes during its last.
+/// block, and only writes during its last. The disk's latency comes on top of this.
 const BLOCK_TAKES: Duration = ms(50);
 const TRANSFERS_IN_MEAN: f64 = 8.0;
 
@@ -211,13 +211,15 @@ impl Pace {
         // Only here, as work that leaves the disk alone says nothing about it.
         self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.mean_bytes_per_s);
         let (smallest, largest) = (*BYTES_AT_ONCE.start(), self.largest_transfer_bytes());
-        let (mean, last) = (self.seconds_per_byte(), took.as_secs_f64() / bytes as f64);
+        // A shorter transfer would save none of the disk's latency.
+        let for_bytes = took.saturating_sub(self.seeks.latency());
+        let (mean, last) = (self.seconds_per_byte(), for_bytes.as_secs_f64() / bytes as f64);
         self.seconds_per_byte = Some(mean + (last - mean) / TRANSFERS_IN_MEAN);
         if (bytes as f64) < 1.5 * smallest {
             self.quickest_transfer = self.quickest_transfer.mul_f64(1.0001).min(took);
         }
         let (limit, least_share) = if !self.has_clients() {
-            (TRANSFER_TAKES_WITHOUT_CLIENTS, 1.0)
+            (TRANSFER_TAKES_WITHOUT_CLIENTS + self.seeks.latency(), 1.0)
         } else if self.shares_machine {
             (SHARED_TRANSFER_TAKES.max(2 * self.quickest_transfer), LEAST_SHARE_OF_TIME)
         } else if self.is_behind {

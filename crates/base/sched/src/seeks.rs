@@ -1,4 +1,4 @@
-//! Whether the disk has to seek, and how long that takes. No clock and no I/O.
+//! How long the disk takes to seek, or else to answer at all. No clock and no I/O.
 //!
 //! A queue, a cap or a failing disk makes every read slow. Only a seek makes a read at a new place
 //! slow, and the one that follows on from it quick (journal/hard-disks.md).
@@ -31,6 +31,8 @@ pub struct SeekSample {
 pub enum Finding {
     Seeks(Duration),
     NoSeeks,
+    /// No read was quicker than this, wherever it was. That may hide seeks.
+    Latency(Duration),
     Unclear,
 }
 
@@ -45,21 +47,27 @@ pub fn judge(samples: impl Iterator<Item = SeekSample>) -> Finding {
         }
         let has_sign = elsewhere.iter().zip(&following).any(|(far, near)| *near * 4 < *far);
         if !has_sign && elsewhere.iter().chain(&following).sum::<Duration>() > PATIENCE {
-            return Finding::Unclear;
+            return latency_of(&elsewhere, &following);
         }
     }
     if elsewhere.len() < SAMPLES {
         return Finding::Unclear;
     }
-    let [elsewhere, following] =
-        [elsewhere, following].map(|mut times| *times.select_nth_unstable(COUNTED).1);
-    if following * 4 < elsewhere { Finding::Seeks(elsewhere - following) } else { Finding::Unclear }
+    let [far, near] =
+        [&mut elsewhere, &mut following].map(|times| *times.select_nth_unstable(COUNTED).1);
+    if near * 4 < far { Finding::Seeks(far - near) } else { latency_of(&elsewhere, &following) }
+}
+
+/// The quickest counts, as a cap on bytes lets some small reads through at once.
+fn latency_of(elsewhere: &[Duration], following: &[Duration]) -> Finding {
+    elsewhere.iter().chain(following).min().copied().map_or(Finding::Unclear, Finding::Latency)
 }
 
 /// A disk whose transfers are too quick to have had a seek is never measured.
 #[derive(Debug, Default)]
 pub struct Seeks {
     time: Option<Duration>,
+    latency: Option<Duration>,
     was_transfer_slow: bool,
     pause: Duration,
     measured_at: Option<Instant>,
@@ -71,24 +79,32 @@ impl Seeks {
         self.time
     }
 
+    /// What even the smallest read takes, or zero if that is less than a seek.
+    pub fn latency(&self) -> Duration {
+        self.latency.unwrap_or_default()
+    }
+
     pub fn observe_transfer(&mut self, bytes: usize, took: Duration) {
         self.was_transfer_slow =
             took > SHORTEST_SEEK + Duration::from_secs_f64(bytes as f64 / MOST_BYTES_PER_S);
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
-        (self.was_transfer_slow || self.time.is_some())
+        (self.was_transfer_slow || self.time.is_some() || self.latency.is_some())
             && self.measured_at.is_none_or(|at| now >= at + self.pause)
     }
 
     pub fn note(&mut self, now: Instant, finding: Finding) {
-        let time = match finding {
-            Finding::Seeks(time) => Some(time),
-            Finding::NoSeeks => None,
-            Finding::Unclear => self.time,
+        let (time, latency) = match finding {
+            Finding::Seeks(time) => (Some(time), None),
+            Finding::NoSeeks => (None, None),
+            Finding::Latency(took) => (self.time, (took >= SHORTEST_SEEK).then_some(took)),
+            Finding::Unclear => (self.time, self.latency),
         };
-        let pause = self.pause * 2 * u32::from(time.is_some() == self.time.is_some());
-        (self.time, self.measured_at) = (time, Some(now));
+        let is_same =
+            time.is_some() == self.time.is_some() && latency.is_some() == self.latency.is_some();
+        let pause = self.pause * 2 * u32::from(is_same);
+        (self.time, self.latency, self.measured_at) = (time, latency, Some(now));
         self.pause = pause.clamp(*PAUSE.start(), *PAUSE.end());
     }
 }
@@ -101,7 +117,7 @@ mod tests {
     fn a_disk_whose_every_read_is_slow_is_not_kept_for_all_the_samples() {
         let (slow, mut taken) = (Duration::from_millis(200), 0);
         let samples = std::iter::repeat(SeekSample { elsewhere: slow, following: slow });
-        assert_eq!(judge(samples.inspect(|_| taken += 1)), Finding::Unclear);
+        assert_eq!(judge(samples.inspect(|_| taken += 1)), Finding::Latency(slow));
         assert_eq!(taken, 2);
     }
 
@@ -120,7 +136,7 @@ mod tests {
         let flash_with_stalls = [(100_000, 90), (100_000, 90), (120, 90)];
         assert_eq!(judged(&flash_with_stalls), Finding::NoSeeks);
         let flash_with_a_queue = [(20_000, 12_000), (9000, 25_000)];
-        assert_eq!(judged(&flash_with_a_queue), Finding::Unclear);
+        assert_eq!(judged(&flash_with_a_queue), Finding::Latency(Duration::from_millis(9)));
         assert_eq!(judged(&[]), Finding::Unclear);
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keyfall_sched::{Class, Scheduler};
+use keyfall_sched::{Class, Scheduler, SeekSample};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -288,4 +288,44 @@ async fn blocks_are_short_on_a_slow_disk_and_soon_large_on_a_quick_one() {
     assert_eq!(disk.scheduler.block_bytes(), 4 << 20);
     sleep(Duration::from_secs(5)).await;
     assert_eq!(disk.scheduler.block_bytes(), 256 << 10);
+}
+
+/// A sweep of 128 KiB objects for a minute, on a disk whose reads take `latency` and their bytes'
+/// time. Returns its MB/s, and the longest that a block's reads took.
+async fn sweep_with_latency(
+    scheduler: &Scheduler,
+    latency: Duration,
+    bytes_per_s: f64,
+) -> (f64, Duration) {
+    const RECORD_BYTES: usize = (128 << 10) + 200;
+    let read_takes = |bytes: usize| latency + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+    let (began, mut swept, mut longest) = (Instant::now(), 0, Duration::ZERO);
+    while began.elapsed() < Duration::from_mins(1) {
+        let len = scheduler.block_bytes() / RECORD_BYTES * RECORD_BYTES;
+        let (turn, mut sampled) = (scheduler.turn(Class::Sweep, len).await, 0);
+        turn.measure_seeks(|| {
+            sampled += 2;
+            Some(SeekSample { elsewhere: read_takes(4096), following: read_takes(4096) })
+        });
+        sleep(sampled * read_takes(4096)).await;
+        let reading = Instant::now();
+        for part in turn.parts(len) {
+            sleep(read_takes(part.len())).await;
+            turn.record_transfer(part.len(), read_takes(part.len()));
+        }
+        (swept, longest) = (swept + len, longest.max(reading.elapsed()));
+    }
+    (swept as f64 / 60e6, longest)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_slow_to_answer_gets_large_blocks_and_a_capped_one_does_not() {
+    let (scheduler, latency) = (Scheduler::default(), Duration::from_millis(100));
+    let (mb_per_s, longest) = sweep_with_latency(&scheduler, latency, 500e6).await;
+    assert!(mb_per_s > 10.0 && longest < 20 * latency, "{mb_per_s} MB/s, {longest:?}");
+    // The latency ends, and later a cap begins.
+    sweep_with_latency(&scheduler, Duration::ZERO, 500e6).await;
+    sleep(Duration::from_secs(5)).await;
+    let (mb_per_s, longest) = sweep_with_latency(&scheduler, Duration::ZERO, 4e6).await;
+    assert!(mb_per_s > 3.8 && longest.as_millis() < 50, "{mb_per_s} MB/s, {longest:?}");
 }
