@@ -22,7 +22,7 @@
 - **Moves yield.** A fill's reads, decoding and writes are in the class `move`. While a sweep rewrites, or a share, a mend or a catch-up is at the disk, moves get one byte for seven, and one turn a second at least.
 - **Redundancy has three guards.** A fill does not yield if one more loss would cost data, which is asked for each batch. Nothing yields to a routine job, or to one under a limit. And a disk holds one rebuild back for an hour at most.
 - **A source ends a move's reply after 2 s,** with the copies that it has read. Otherwise the calls would time out on a slow disk.
-- **A block takes about 50 ms,** by the mean of the last transfers, within 256 KiB and 4 MiB. An idle disk without clients begins with small ones. Above 84 MB/s, and on a hard disk, blocks end up as large as before.
+- **A block takes about 50 ms** beyond the disk's latency, by the mean of the last transfers, within 256 KiB and 4 MiB. An idle disk without clients begins with small ones. Above 84 MB/s, and on a hard disk, blocks end up as large as before.
 - **A small order has a head start.** From the view that brings it until it ends, larger jobs get no block and moves yield. That lasts 5 s at most, and all head starts together get half of the time. An order is small with up to eight jobs and 16 MiB on that disk. Jobs with a deadline still go before it.
 - **An urgent job keeps its lead between its blocks.** Before, others took all four places whenever both of its blocks ended together.
 - **A small job measures no seeks,** and a measurement that shows nothing ends after half a second.
@@ -86,9 +86,32 @@ This is arithmetic for three copies and a share of 800 GB a node, with the ratio
 - **A move that waits may bring a chunk that a share has brought meanwhile.** The simulation found the shard stored twice. A repair asks again after its turn, one at a time for each chunk.
 - **A head start of 3 s.** Where every read in the segments' folder took 200 ms, a tiny job beside a dead node took 2 to 6 s. The rebuild then ran at full pace for the rest, and 0.25 to 0.52 of it was done at the certificate. With 5 s it was 0.25, 0.27 and 0.34. But that build was unoptimised, and had the new default code, so the two are not alike.
 
+## A disk that is slow to answer
+
+Short blocks at first took latency for a lack of bandwidth. Where every read took 100 ms, they stayed at 256 KiB, which holds one object of 128 KiB with its header. A job then took 2.3 times as long as before.
+
+A larger least block would have doubled the tiny job's wait on a capped disk. But the measurement of seeks already times small reads, with no other transfer at the disk, and a cap on bytes lets some of those through at once. So the quickest of them is the disk's latency, if it is 2 ms or more. The pace leaves that out of a block's 50 ms, and out of the 20 ms that a transfer may take without clients. Beside clients the limit for a transfer is as it was.
+
+| Seconds | Blocks of 4 MiB | Short blocks | Without the latency |
+|---|---|---|---|
+| Five nodes with reads of 100 ms: a job on 1,800 objects | 82 / 83 | 188 / 189 | 18.7 / 18.4 |
+| The refill of a node beside it | 54 / 58 | 121 / 195 | 40 / 48 |
+| 4 MB/s: no fault | 26.0 / 26.5 | 23.4 / 23.9 | 24.1, for a plain copy of 22.9 |
+| 4 MB/s: a tiny job beside a mass job | 7.5 / 7.0 | 0.5 / 0.5 | 1.1 / 0.7 / 0.6 |
+| Ten of them in a row: the median, and the range | | 0.7, 0.5 to 1.1 | 0.75, 0.5 to 1.6 |
+
+In the last row both builds had transfers of 256 to 440 KiB on all 30 nodes, so no capped disk passed for one with a long latency. In simulated time, `a_disk_that_is_slow_to_answer_gets_large_blocks_and_a_capped_one_does_not` gave 1.24 MB/s before the change, and asks for 10.
+
+## A rolled-back node beside a dead one
+
+A tiny job waited 47 s with `node-down`, before these changes too. The rolled-back node counts as a new disk, so the groups that it shares with the dead one have one witness. The dead disk cannot be excused then, and the new one cannot refill. A move from fewer than a majority first waits out a restart, which is a tenth of `evict_after` (`Outages::has_sources`), even if an operator has evicted the node.
+
+The job went on 59 s after the eviction, and 36 s after it with `evict_after` at six minutes. The wait stays, since the dead node may have acknowledged writes that the last witness lacks. By reading, `node abandon` skips it.
+
 ## Limits
 
 - If a cap comes into force in the middle of work, the blocks that are laid out are still large. A tiny job once took 6.3 s for that reason.
+- A small job measures no latency. Unless other work has, it reads a disk that is slow to answer in the least blocks, for up to 16 MiB.
 - Until the format is 7, a source does not learn that a fetch is a move's.
 - A growth that goes on for days uses up its hour, and then shares equally with jobs.
 
