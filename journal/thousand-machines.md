@@ -90,3 +90,5 @@ The rehearsal and this run cost 127 core-hours, and the trial of hedges 50.
 The question is still the first one: do 995 one-core machines carry the whole reference load from a young bucket, through a job with kills? Thirty rehearse the script, and the large cluster is asked for once.
 
 Over 500 machines were refused a fourth time. One question is new: `init` gives such a cluster the code 3+3, which has run on 150 machines at most. Do 495 one-core machines carry their share of the load with it, from a young bucket through a job with kills?
+
+They did not. That run could not tell the code from this release's other changes, or from the set. So a second set runs 3+3, copies and 0.3.0 in turn.
