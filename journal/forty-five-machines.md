@@ -9,7 +9,7 @@
 
 Forty-five is the size of the earlier run beside the floor, and gives a p99 enough requests in a few seconds.
 
-**Answers.** Calm leaders cut write p99 by over a quarter on ordinary gateways. The other changes show nothing above the noise. Over all gateways, p99 is that of the two or three machines whose hosts take their cores, and a job ends with those machines too. 3+3 costs no p99 from 64 KiB. Deeper queues speed a sweep by a quarter, but did not shorten a job.
+**Answers.** Calm leaders cut write p99 by over a quarter on ordinary gateways. The other changes show nothing above the noise. Over all gateways, p99 is that of the two or three machines whose hosts take their cores, and a job ends with those machines too. With no job, 3+3 costs no p99 from 64 KiB. Deeper queues speed a sweep by a quarter, but did not shorten a job.
 
 ## Method
 
@@ -68,7 +68,7 @@ Switches that should do nothing here differ by 8 ms, so that is the noise, and o
 
 Each cell has 16 to 20 s. Over all gateways, write p99 went from 113 to 115 with 3+3, and from 92 to 106 with 4+2. Reads met a mix of copies and shards in every slice, so only the writes compare.
 
-So 3+3 keeps its threshold, and is the default of a cluster that `init` makes, if that could lose a node and still have one to spare. 4+2 costs 15% at p99. It keeps its threshold too, since whoever chooses it wants the space. A wait of 20 ms for the last shard, in place of 100, gave 55 against 68, but the reads moved as much, so that is noise.
+So 64 KiB seemed free for 3+3. [Beside a job](hundred-and-fifty-machines-with-a-code.md) it was not, and its threshold is 256 KiB. 4+2 costs 15% at p99. It keeps its threshold, since whoever chooses it wants the space. A wait of 20 ms for the last shard, in place of 100, gave 55 against 68, but the reads moved as much, so that is noise.
 
 ## Deeper queues
 
