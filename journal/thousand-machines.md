@@ -92,3 +92,20 @@ The question is still the first one: do 995 one-core machines carry the whole re
 Over 500 machines were refused a fourth time. One question is new: `init` gives such a cluster the code 3+3, which has run on 150 machines at most. Do 495 one-core machines carry their share of the load with it, from a young bucket through a job with kills?
 
 They did not. That run could not tell the code from this release's other changes, or from the set. So a second set runs 3+3, copies and 0.3.0 in turn.
+
+**Neither the code nor this release makes a young bucket slow there, but all three are slow.** Each row is one run of a new cluster of 495 one-core machines, at half the reference load, with the job after 40 s. The floor ran on the first 100 machines. No answer was wrong.
+
+| Set, build | Seconds 10 to 40: p50 | p99 | The floor's p99 | Job, s | p99 from then on | Failed at live nodes | Limping at the end |
+|---|---|---|---|---|---|---|---|
+| First, 3+3, with five nodes and control's leader killed | 168, 213 | 3,277, 4,850 | 86, 80 | 67 | Endless | **19% of those from the job on** | 245 |
+| Second, copies | 74, 96 | 1,278, 2,228 | 68, 74 | 22 | 983, 1,737 | 926 | 0 |
+| Second, 3+3 | 76, 92 | 1,311, 2,163 | 68, 66 | 28 | 2,163, 3,539 | 726 | 167 |
+| Second, 0.3.0 | 70, 94 | 1,180, 2,359 | 115, 111 | 27 | 1,737, 2,884 | 33 | 159 |
+
+- **The time goes to the catalog.** Over a third of lookups and of commits went through relays, and took 104 and 256 ms at the median, where a chunk's read or write took 8. A young bucket's few ranges have leaders of one slow core.
+- These sets were worse than the third try's, whose floor had 25 to 45 ms and whose medians were 21, 25. Some of their processors lacked AVX-512.
+- The new builds refused more requests than 0.3.0, nearly all in the load's first ten seconds.
+- With 3+3 a node made 11 comparisons of groups a second, against 3, and a third more reads of chunks.
+- **The first run's collapse is not explained.** It alone had kills, its set was twice as slow before them, and I gave the machines back before I had looked at it. It took no metrics. Kills were not tried with copies.
+
+The two sets took 232 core-hours.
