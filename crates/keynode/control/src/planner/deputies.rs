@@ -66,29 +66,57 @@ pub(super) fn may_deputize(state: &State, id: NodeId) -> bool {
 }
 
 pub fn share_of(state: &State, loads: &Loads, tenant: TenantId, member: NodeId) -> Share {
-    let revoked_at = state.jobs[&tenant].revoked_revision;
-    let in_group = |group: &Group| {
-        // A node that is down or sick may have space, so the share waits until it is fit or leaving.
-        let mut takers = state.view.staying_disks().map(|(id, _)| id).filter(|&to| {
-            !state.view.condition(to).full && group.has_place_for(Move { from: member, to })
-        });
-        let Some(deputy) = group.deputy_for(member) else {
-            return if takers.next().is_some() { Share::Fetching } else { Share::DoesNotFit };
-        };
-        let report = loads.get(&deputy.node).map(|load| &load.shares);
-        match report.filter(|report| report.as_of >= deputy.since.max(revoked_at)) {
-            Some(report)
-                if report.too_large.contains_key(&tenant)
-                    && takers.all(|id| state.view.is_fit(id)) =>
-            {
-                Share::DoesNotFit
-            }
-            Some(report) if !report.unfetched.contains(&tenant) => Share::Fetched,
-            _ => Share::Fetching,
-        }
-    };
     let groups = state.view.groups.values().filter(|group| group.has_member(member));
-    groups.map(in_group).max().unwrap_or(Share::Fetched)
+    groups
+        .map(|group| share_in(state, loads, tenant, member, group))
+        .max()
+        .unwrap_or(Share::Fetched)
+}
+
+/// Whether each of the member's groups has enough seats for a survey, though the tenant's shares
+/// that fit nowhere are never copied. A deputy counts, but only beside a majority of witnesses.
+pub fn is_safe_without_space(
+    state: &State,
+    loads: &Loads,
+    tenant: TenantId,
+    member: NodeId,
+) -> bool {
+    state.view.groups.values().filter(|group| group.has_member(member)).all(|group| {
+        let counts = |node: &NodeId| {
+            state.view.witnesses_up(group).any(|witness| witness == *node)
+                || group.deputy_for(*node).is_some()
+                    && share_in(state, loads, tenant, *node, group) != Share::DoesNotFit
+        };
+        group.nodes().filter(counts).count() >= group.code().safe()
+            && state.view.witnesses_up(group).count() >= group.code().majority()
+    })
+}
+
+fn share_in(
+    state: &State,
+    loads: &Loads,
+    tenant: TenantId,
+    member: NodeId,
+    group: &Group,
+) -> Share {
+    let revoked_at = state.jobs[&tenant].revoked_revision;
+    // A node that is down or sick may have space, so the share waits until it is fit or leaving.
+    let mut takers = state.view.staying_disks().map(|(id, _)| id).filter(|&to| {
+        !state.view.condition(to).full && group.has_place_for(Move { from: member, to })
+    });
+    let Some(deputy) = group.deputy_for(member) else {
+        return if takers.next().is_some() { Share::Fetching } else { Share::DoesNotFit };
+    };
+    let report = loads.get(&deputy.node).map(|load| &load.shares);
+    match report.filter(|report| report.as_of >= deputy.since.max(revoked_at)) {
+        Some(report)
+            if report.too_large.contains_key(&tenant) && takers.all(|id| state.view.is_fit(id)) =>
+        {
+            Share::DoesNotFit
+        }
+        Some(report) if !report.unfetched.contains(&tenant) => Share::Fetched,
+        _ => Share::Fetching,
+    }
 }
 
 /// For the jobs that wait only for dead disks, and need them no more.

@@ -24,7 +24,9 @@ use keyfall_proto::control::NodeLoad;
 use keyfall_types::{GroupId, NodeId};
 
 pub use balance::shares;
-pub use deputies::{Share, has_work_for_deputies, may_await_deputies, share_of};
+pub use deputies::{
+    Share, has_work_for_deputies, is_safe_without_space, may_await_deputies, share_of,
+};
 pub use finish_line::FinishLine;
 pub use limping::{LimpJudge, silences};
 pub use new_groups::{awaits_coded_groups, coded_groups, first_groups, forgotten_groups};

@@ -267,13 +267,14 @@ impl Reporter {
             && !state.view.is_abandoned(node)
             && planner::share_of(state, &self.loads, tenant, node) == Share::DoesNotFit;
         let subject = self.name_of_what_is_down(node);
-        // To abandon it would not help, since such a group has too few seats left for any proof.
-        let is_needed = || {
-            let mut groups = state.view.groups_kept_on(node).map(|(_, group)| group);
-            groups.any(|group| state.view.witnesses_up(group).count() < group.code().safe())
-        };
+        let is_needed = || !planner::is_safe_without_space(state, &self.loads, tenant, node);
         let way_out = match waits && is_needed() {
-            true => "The job cannot end without those, since its chunks would not be safe.".into(),
+            // Control does not know in which groups the tenant has chunks.
+            true => {
+                "One of its groups now has too few other members for a chunk to be safe. If the \
+                     tenant has a chunk there, the job cannot end while that is so."
+                    .into()
+            }
             false => format!(
                 "To end the job while its chunks lack those copies, run `keyfall node abandon {}`. \
                  The certificate then says so.",

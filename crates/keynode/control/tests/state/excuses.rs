@@ -358,6 +358,37 @@ fn nobody_is_advised_to_abandon_a_zone_without_which_shards_are_not_safe() {
 }
 
 #[test]
+fn abandoning_is_advised_where_a_second_dead_members_deputies_make_the_shards_safe() {
+    // Nodes 17 and 20 are what is left of their zone, and only the second has space.
+    let (dead, mut world) = ([DEAD, 14], coded(Code::ThreePlusThree, 12, 3));
+    world.kill(dead[1]);
+    let mut world = awaiting_shares(world);
+    let fetched = ShareReport { as_of: world.state.view.revision, ..Default::default() };
+    let (unfetched, too_large) = ([TENANT].into(), [(TENANT, u64::MAX)].into());
+    let full = ShareReport { unfetched, too_large, ..fetched.clone() };
+    world.shares = [(NodeId(17), full), (NodeId(20), fetched)].into();
+    settle_plans(&mut world);
+    let reporter = report::Reporter { loads: world.loads(), ..world.reporter() };
+    let blockers = reporter.destruction_blockers(TENANT);
+
+    abandon(&mut world, &dead);
+    settle_plans(&mut world);
+    let Stage::Verifying(survey) = stage(&world) else { panic!("no survey has begun") };
+    let (survey, groups) = (&world.state.view.surveys[&survey], &world.state.view.groups);
+    assert!(groups.values().any(|group| dead.iter().all(|id| group.has_member(NodeId(*id)))));
+    for group in groups.values() {
+        let seats = survey.witnesses_in(group).flatten();
+        let is_full_deputy = |node: &NodeId| node.0 == 17 && !group.has_member(*node);
+        let confirming = seats.filter(|node| !is_full_deputy(node)).count();
+        assert!(confirming >= survey.copies_needed_in(group).into(), "{group:?}");
+    }
+    assert_eq!(blockers.len(), 2);
+    for Blocker { kind, advice, .. } in blockers {
+        assert!(kind == "no-space-for-share" && advice.contains("node abandon"), "{advice}");
+    }
+}
+
+#[test]
 fn a_deputy_without_space_gives_way_to_a_node_that_has_it() {
     let mut world = awaiting_shares(World::in_zones(9, 3));
     let (full, too_large) = (deputies(&world)[0].1.node, [(TENANT, 1000)].into());
