@@ -124,7 +124,7 @@ Every job took 2.0 to 2.8 s longer than its plain copy, whatever the code. So no
 
 ## What is left
 
-- A shard whose writer computed it wrongly is listed, but can never be rebuilt. Under 4+2 its loss blocks a proof until the object is written again.
+- A shard whose writer computed it wrongly is listed, but [can never be rebuilt](bugs/miscomputed-shard.md). Under 4+2 its loss blocks a proof until the object is written again.
 - A slow disk gets no relief under 4+2. Its member could drop a shard only on its deputy's word. Fills count only members, so two further losses would make an acknowledged chunk look like a failed write.
 - A fill that passes over a silent member beside two dead ones ends in doubt with nothing decoded. That loses nothing, and to wait would mark its target as failing and stop that node's other moves.
 - A rebuild unwraps the data key of each source, though the sources mostly share one.

@@ -23,3 +23,4 @@ mod walk;
 
 pub use custodian::Custodian;
 pub use opener::{Copies, Opener};
+pub use rebuild::Unbuilt;

@@ -16,6 +16,7 @@ use keyfall_proto::keys::{DataKey, Envelope, KeyError, Purpose};
 use keyfall_proto::operator::GetHoldings;
 use keyfall_proto::store::{OpenSealed, ReadChunk, ReadSealed, StoreError};
 use keyfall_proto::view::KeyState;
+use keyfall_proto::write_off::Found;
 use keyfall_sched::Class;
 use keyfall_store::{Place, Reader, SegmentKey, Store};
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
@@ -40,11 +41,14 @@ pub struct Copies {
     /// Those that may be forged, since the key nodes could not give their key just then.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub unopened: Vec<ChunkId>,
+    /// Those that are `Damaged` or `NotHere` only because the disk did not give their bytes.
+    #[serde(default, with = "keyfall_types::since_v7")]
+    pub unread: Vec<ChunkId>,
 }
 
 impl From<Vec<Fetched>> for Copies {
     fn from(records: Vec<Fetched>) -> Self {
-        Self { records, unopened: Vec::new() }
+        Self { records, ..Self::default() }
     }
 }
 
@@ -269,11 +273,22 @@ impl Opener {
 
     /// A move may get only the first of them.
     pub async fn export_as(&self, class: Class, copies: Vec<(GroupId, ChunkId)>) -> Copies {
+        // This comes first, since a segment's copies are in the index before it counts as read.
+        let has_unread_segments = self.store.has_unread_segments();
         let reads = self.store.read_together(class, &copies).await;
+        let (mut unread, mut damaged) = (Vec::new(), Vec::new());
+        for (&(_, chunk), read) in copies.iter().zip(&reads) {
+            match read {
+                Err(StoreError::NotHere) if has_unread_segments => unread.push(chunk),
+                Err(StoreError::Damaged) => damaged.push(chunk),
+                _ => {}
+            }
+        }
+        unread.extend(self.not_ruined(damaged).await);
         let places: Vec<_> = reads.iter().map(|read| Some(read.as_ref().ok()?.1)).collect();
         let records = Vec::from_iter(reads.into_iter().map(|read| read.map(|(record, _)| record)));
         if self.member.is_denied_keys() {
-            return records.into();
+            return Copies { unread, ..records.into() };
         }
         let (mut exported, mut unopened) = (Vec::new(), Vec::new());
         let resealed = self.try_resealing(records, &mut unopened).await;
@@ -283,17 +298,28 @@ impl Opener {
                 (Err(_), Some(place)) if !self.store.is_at(group, chunk, place) => {
                     let mut again = Box::pin(self.export(vec![(group, chunk)])).await;
                     unopened.append(&mut again.unopened);
+                    unread.append(&mut again.unread);
                     again.records.remove(0)
                 }
                 (Err(Unsealed::Failed(StoreError::Damaged)), Some(_)) => {
                     let examined = self.examine(group, chunk, Purpose::Repair).await;
                     let passing = || StoreError::Key("a key node gave a wrong key".into());
+                    unread.extend(self.not_ruined(vec![chunk]).await);
                     Err(examined.err().unwrap_or_else(passing))
                 }
                 (record, _) => record.map_err(Into::into),
             });
         }
-        Copies { records: exported, unopened }
+        Copies { records: exported, unopened, unread }
+    }
+
+    /// Those of these damaged copies that a later read may give. A write-off judges by the same search.
+    async fn not_ruined(&self, chunks: Vec<ChunkId>) -> Vec<ChunkId> {
+        if chunks.is_empty() {
+            return chunks;
+        }
+        let found = self.store.search_for(&chunks).await.into_iter().zip(chunks);
+        found.filter(|(found, _)| *found != Found::NoCopy).map(|(_, chunk)| chunk).collect()
     }
 
     /// Opens each, and seals again under the active key those whose key is revoked. One that does not
@@ -301,10 +327,8 @@ impl Opener {
     pub async fn reseal_revoked(&self, records: Vec<Fetched>) -> Copies {
         let mut unopened = Vec::new();
         let resealed = self.try_resealing(records, &mut unopened).await;
-        Copies {
-            records: resealed.into_iter().map(|it| it.map_err(Into::into)).collect(),
-            unopened,
-        }
+        let records = Vec::from_iter(resealed.into_iter().map(|it| it.map_err(Into::into)));
+        Copies { unopened, ..records.into() }
     }
 
     async fn try_resealing(

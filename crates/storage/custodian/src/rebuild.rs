@@ -16,6 +16,15 @@ use tokio::task::yield_now;
 
 use crate::opener::{Opener, envelope_of, open_to_digest};
 
+/// Why a shard was not computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unbuilt {
+    /// No key node answered for the key of a source.
+    KeyUnavailable,
+    /// Too few of the sources open, or they do not give the shard that the digest lists.
+    BadSources,
+}
+
 /// A shard that has opened to its digest.
 struct Source<'a> {
     header: &'a RecordHeader,
@@ -36,13 +45,12 @@ fn template<'a, 'b>(sources: &'a [Source<'b>]) -> Option<&'a Source<'b>> {
 
 impl Opener {
     /// For each set of records, which are of one chunk and under unrevoked keys, that chunk's `shard`.
-    /// `None` if too few of them open, or their key cannot be had for now.
     pub async fn rebuild(
         &self,
         shard: ShardId,
         chunks: &[&[Record]],
         class: Class,
-    ) -> Result<Vec<Option<Record>>, StoreError> {
+    ) -> Result<Vec<Result<Record, Unbuilt>>, StoreError> {
         let refused = |error: KeyError| StoreError::Key(error.to_string());
         let numbered = chunks.iter().enumerate();
         let mut records =
@@ -51,6 +59,7 @@ impl Opener {
         let envelopes = Vec::from_iter(records.iter().map(|(_, it)| envelope_of(&it.header)));
         let keys = self.unwrap_those_at_hand(&envelopes).await.map_err(refused)?;
         let mut sources = Vec::from_iter(chunks.iter().map(|_| Vec::new()));
+        let mut causes = vec![Unbuilt::BadSources; chunks.len()];
         for ((at, record), key) in records.into_iter().zip(keys) {
             match key {
                 Some(Ok(key)) => {
@@ -64,13 +73,14 @@ impl Opener {
                 }
                 // The next try gets the source sealed again by its holder.
                 Some(Err(error @ KeyError::Revoked)) => return Err(refused(error)),
-                Some(Err(_)) | None => {}
+                Some(Err(_)) => {}
+                None => causes[at] = Unbuilt::KeyUnavailable,
             }
         }
         let rebuild_all = async {
             let mut rebuilt = Vec::new();
-            for sources in sources {
-                rebuilt.push(self.rebuild_one(shard, &sources, class).await);
+            for (sources, cause) in sources.into_iter().zip(causes) {
+                rebuilt.push(self.rebuild_one(shard, &sources, class).await.ok_or(cause));
             }
             rebuilt
         };

@@ -8,6 +8,7 @@ use keyfall_proto::view::ShardId;
 use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId};
 
+use crate::obtain::Withheld;
 use crate::wire::{
     CompareCopies, Comparison, Content, DescribeCopies, DropCondemned, ListCopies, ListedCopy,
 };
@@ -47,7 +48,7 @@ impl Repair {
         group: GroupId,
         slices: &[u8],
         take: Take,
-    ) -> Result<Vec<ChunkId>, RepairError> {
+    ) -> Result<Vec<Withheld>, RepairError> {
         let lists: Vec<_> = slices.chunks(SLICES_PER_LIST).map(<[u8]>::to_vec).collect();
         let pulls = stream::iter(lists).map(|slices| self.pull_list(peer, group, slices, take));
         pulls.buffer_unordered(LISTS_AT_ONCE).try_concat().await
@@ -59,7 +60,7 @@ impl Repair {
         group: GroupId,
         slices: Vec<u8>,
         take: Take,
-    ) -> Result<Vec<ChunkId>, RepairError> {
+    ) -> Result<Vec<Withheld>, RepairError> {
         let listed = self.net.call(peer, ListCopies { group, slices }, SLOW_CALL).await?;
         let (mut lacking, mut rivals) = (Vec::new(), Vec::new());
         for ListedCopy { content, is_damaged, .. } in listed {

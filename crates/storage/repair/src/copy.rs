@@ -1,18 +1,18 @@
 //! Fetches records from a peer, in batches of a size that it can deliver in time.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use keyfall_custodian::Copies;
 use keyfall_net::RpcError;
 use keyfall_proto::chunk::Record;
 use keyfall_proto::store::StoreError;
 use keyfall_sched::Class;
 use keyfall_store::Admission;
-use keyfall_types::{ChunkId, GroupId, NodeId};
+use keyfall_types::{GroupId, NodeId};
 use tokio::time::Instant;
 
-use crate::obtain::Obtainer;
+use crate::obtain::{Awaited, Obtainer, Withheld};
 use crate::wire::{Content, FetchCopies};
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -20,6 +20,13 @@ use crate::{Repair, RepairError, SLOW_CALL};
 pub const CHUNKS_PER_FETCH: usize = 1024;
 /// A reply ends with the record that takes it past this.
 pub const BYTES_PER_FETCH: usize = 2 << 20;
+
+/// What a peer has answered for one chunk.
+pub(crate) struct Answer {
+    pub record: Result<Record, StoreError>,
+    /// The peer's disk did not give the record, and may do so later.
+    pub is_unread: bool,
+}
 
 /// How many chunks a fetch asks for. A reply that a slow link or disk cannot deliver in time would
 /// otherwise be asked for again and again.
@@ -64,7 +71,7 @@ impl Repair {
         group: GroupId,
         wanted: &[Content],
         admission: Admission,
-    ) -> Result<Vec<ChunkId>, RepairError> {
+    ) -> Result<Vec<Withheld>, RepairError> {
         if wanted.is_empty() {
             return Ok(Vec::new());
         }
@@ -73,15 +80,16 @@ impl Repair {
             Obtainer::new(self, &self.member.view(), group, admission)?.has_other_seat(peer);
         let (in_vain, wanted): (Vec<Content>, Vec<Content>) =
             wanted.iter().partition(|it| needs_decoding && self.undecodable.contains(it.chunk));
-        let (mut rest, mut withheld) =
-            (&wanted[..], Vec::from_iter(in_vain.iter().map(|it| it.chunk)));
+        let in_vain = in_vain.iter().map(|it| Withheld::for_good(it.chunk));
+        let (mut rest, mut withheld) = (&wanted[..], Vec::from_iter(in_vain));
         while !rest.is_empty() {
             let is_move = self.class_in(group) == Class::Move;
             let fetches = if is_move { &self.fetches_of_moves } else { &self.fetches };
             let (_turn, view) = (fetches.acquire().await, self.member.view());
             let obtainer = Obtainer::new(self, &view, group, admission)?;
             if obtainer.is_hopeless(peer) {
-                withheld.extend(rest.iter().map(|wanted| wanted.chunk));
+                let awaits = Some(Awaited::Members);
+                withheld.extend(rest.iter().map(|wanted| Withheld { chunk: wanted.chunk, awaits }));
                 break;
             }
             let records = self.fetch(peer, group, rest).await?;
@@ -99,7 +107,7 @@ impl Repair {
         peer: NodeId,
         group: GroupId,
         wanted: &[Content],
-    ) -> Result<Vec<Result<Record, StoreError>>, RpcError> {
+    ) -> Result<Vec<Answer>, RpcError> {
         let (asked, began) = (wanted.len().min(self.fetch_size.0.load(Relaxed)), Instant::now());
         let chunks = wanted[..asked].iter().map(|wanted| wanted.chunk).collect();
         let is_move = self.class_in(group) == Class::Move;
@@ -108,11 +116,14 @@ impl Repair {
             self.fetch_size.note(asked, began.elapsed());
         }
         let mut copies = records?;
+        let unread = BTreeSet::from_iter(std::mem::take(&mut copies.unread));
         if self.member.view().is_denied_keys(peer) {
             copies = self.opener.reseal_revoked(copies.records).await;
         }
-        let Copies { records, unopened } = copies;
-        self.unopened.note(group, &unopened);
-        Ok(records)
+        self.unopened.note(group, &copies.unopened);
+        let answers = wanted.iter().zip(copies.records);
+        Ok(answers
+            .map(|(it, record)| Answer { record, is_unread: unread.contains(&it.chunk) })
+            .collect())
     }
 }

@@ -115,11 +115,14 @@ pub enum Fill {
     Unfinished,
 }
 
+fn has_most_witnesses(group: &Group) -> bool {
+    group.witnesses().count() >= group.code().majority()
+}
+
 /// A source is no witness of a write that it cannot read, or may have forgotten.
 pub fn judge_fill(group: &Group, sources: &Sources) -> Fill {
     // With fewer witnesses, a write may have been only on the disks that went.
-    if group.witnesses().count() >= group.code().majority()
-        && covers_a_rollback(group, &sources.exhausted, &sources.restarted)
+    if has_most_witnesses(group) && covers_a_rollback(group, &sources.exhausted, &sources.restarted)
     {
         Fill::Complete
     } else if covers_every_write(group, &sources.exhausted)
@@ -148,6 +151,14 @@ fn may_pass_over_one(group: &Group, sources: &Sources) -> bool {
 /// former member drops nothing that the members lack.
 pub fn awaits_unread_segments(me: NodeId, group: &Group) -> bool {
     group.has_member(me)
+}
+
+/// Whether a fill that would end in doubt goes on, while a passing fault keeps a chunk from it (P1).
+///
+/// A refill does, for the same reasons. But a group without a majority of witnesses takes no
+/// writes, and cannot move off a failing one, so only the refill's end lets it go on.
+pub fn awaits_withheld_chunks(me: NodeId, group: &Group) -> bool {
+    awaits_unread_segments(me, group) && has_most_witnesses(group)
 }
 
 /// What a node has of a chunk.

@@ -16,8 +16,8 @@ use tokio::time::{Instant, interval, sleep};
 use crate::bulk::BulkCopy;
 use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
-    Duty, Fill, Sources, awaits_unread_segments, duty, is_comparison_enough, judge_fill,
-    may_be_acknowledged, may_drop,
+    Duty, Fill, Sources, awaits_unread_segments, awaits_withheld_chunks, duty,
+    is_comparison_enough, judge_fill, may_be_acknowledged, may_drop,
 };
 use crate::last_copies::{LastCopies, is_remnant, is_sought, last_copies};
 use crate::wire::OfferCopies;
@@ -226,7 +226,7 @@ impl Repair {
         let (began, mut peers) = (Instant::now(), Vec::from_iter(sources.asked.iter().copied()));
         let spread = id.0 as usize % peers.len().max(1);
         peers.rotate_left(spread);
-        let mut withheld = BTreeMap::new();
+        let (mut withheld, mut awaited) = (BTreeMap::new(), BTreeMap::new());
         let mut failure = RepairError::TooFewWitnesses;
         for (failed, error) in self.copy_bulk(id, group.epoch, &peers).await {
             peers.retain(|peer| *peer != failed);
@@ -245,12 +245,13 @@ impl Repair {
                 let comparison = self.compare_with(peer, id, group.epoch).await?;
                 sources.restarted.extend((!comparison.has_recovered).then_some(peer));
                 let chunks = self.pull(peer, id, &comparison.slices, Take::Everything).await?;
+                awaited.extend(chunks.iter().filter_map(|it| Some((it.chunk, it.awaits?))));
                 // A source that has restarted may not have found all that it had before.
                 let after = self.compare_with(peer, id, group.epoch).await?;
                 if after.start != comparison.start {
                     return Err(RepairError::Restarted(peer));
                 } else if !comparison.has_unread_segments && !after.has_unread_segments {
-                    withheld.insert(peer, chunks);
+                    withheld.insert(peer, Vec::from_iter(chunks.iter().map(|it| it.chunk)));
                 } else if awaits_unread_segments(self.net.me(), group) {
                     return Err(RepairError::UnreadSegments(peer));
                 }
@@ -267,9 +268,14 @@ impl Repair {
             sources.exhausted = given.map(|(peer, _)| *peer).collect();
         }
         sources.is_overdue = stuck_since.is_some_and(|since| since.elapsed() >= Move::PATIENCE);
-        let in_doubt = match judge_fill(group, &sources) {
-            Fill::Unfinished => return Err(failure),
-            fill => fill == Fill::InDoubt,
+        let waits = awaits_withheld_chunks(self.net.me(), group);
+        let awaited = awaited.into_iter().find(|(chunk, _)| waits && !self.store.has(id, *chunk));
+        let in_doubt = match (judge_fill(group, &sources), awaited) {
+            (Fill::Unfinished, _) => return Err(failure),
+            (Fill::InDoubt, Some((chunk, cause))) => {
+                return Err(RepairError::Awaited(chunk, cause));
+            }
+            (fill, _) => fill == Fill::InDoubt,
         };
         self.member.report_comparison(id, began, 0);
         let (epoch, incarnation) = (group.epoch, self.member.incarnation());
@@ -319,7 +325,7 @@ impl Repair {
                 let mut lasting = self.compare_with(peer, id, group.epoch).await?.slices;
                 lasting.retain(|slice| first.contains(slice));
                 match self.pull(peer, id, &lasting, Take::Uncondemned).await {
-                    Ok(withheld) => Ok(withheld),
+                    Ok(withheld) => Ok(withheld.iter().map(|it| it.chunk).collect()),
                     Err(error) => {
                         outcome = Err(error);
                         let theirs = self.list_sound(peer, id, &lasting).await?;
@@ -499,7 +505,7 @@ impl Repair {
             let due = sound.filter(|(copy, shard)| is_due(copy.chunk, *shard));
             let due = BTreeSet::from_iter(due.map(|(copy, _)| copy.chunk));
             let is_left = |chunk: &ChunkId| due.contains(chunk) && !self.store.has(id, *chunk);
-            Ok::<_, RepairError>(!withheld.iter().any(is_left))
+            Ok::<_, RepairError>(!withheld.iter().any(|it| is_left(&it.chunk)))
         };
         // A node that has left the group may be dropping the very copies that it vouches for.
         let is_witness = || {

@@ -72,6 +72,8 @@ enum RepairError {
     TooFewWitnesses,
     #[error("node {0} has segments that it cannot read yet; check its disk")]
     UnreadSegments(NodeId),
+    #[error("chunk {0} waits, since {1}")]
+    Awaited(ChunkId, obtain::Awaited),
     #[error("two copies of chunk {0} differ, and its range cannot yet say which is forged")]
     Disputed(ChunkId),
     #[error("node {0} restarted while it was copied from")]

@@ -5,12 +5,14 @@
 use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
+use keyfall_custodian::Unbuilt;
 use keyfall_proto::chunk::{ChunkRef, Record};
 use keyfall_proto::store::{ConfirmCopies, StoreError};
 use keyfall_proto::view::{ClusterView, Group, ShardId};
 use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 
+use crate::copy::Answer;
 use crate::duty::may_displace;
 use crate::wire::Content;
 use crate::{QUICK_CALL, Repair, RepairError};
@@ -19,6 +21,34 @@ use crate::{QUICK_CALL, Repair, RepairError};
 struct Gathered {
     wanted: Content,
     records: Vec<Record>,
+    /// The nodes that have given a record, or shown that they have no sound one.
+    heard: Vec<NodeId>,
+    /// What stopped the last try at decoding.
+    unbuilt: Option<Unbuilt>,
+}
+
+/// A chunk that a peer lists, and that this node did not get.
+#[derive(Clone, Copy, Debug)]
+pub struct Withheld {
+    pub chunk: ChunkId,
+    /// `None` if the end of no passing fault would bring it.
+    pub awaits: Option<Awaited>,
+}
+
+impl Withheld {
+    pub fn for_good(chunk: ChunkId) -> Self {
+        Self { chunk, awaits: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Awaited {
+    #[error("node {0} cannot supply it; check that node and its disk")]
+    Member(NodeId),
+    #[error("too few members answer")]
+    Members,
+    #[error("no key node gives its key")]
+    Key,
 }
 
 /// Obtains one fetch's chunks.
@@ -64,15 +94,19 @@ impl<'a> Obtainer<'a> {
     pub async fn obtain(
         &self,
         peer: NodeId,
-        answers: impl Iterator<Item = (Content, Result<Record, StoreError>)>,
-    ) -> Result<Vec<ChunkId>, RepairError> {
+        answers: impl Iterator<Item = (Content, Answer)>,
+    ) -> Result<Vec<Withheld>, RepairError> {
         let (mut pending, mut withheld, mut failure) = (Vec::new(), Vec::new(), None);
-        for (wanted, answer) in answers {
-            match answer {
+        for (wanted, Answer { record, is_unread }) in answers {
+            match record {
                 Ok(record) if self.is_of(wanted, &record) => {
-                    pending.push(Gathered { wanted, records: vec![record] });
+                    let (records, heard) = (vec![record], vec![peer]);
+                    pending.push(Gathered { wanted, records, heard, unbuilt: None });
                 }
-                Ok(_) | Err(StoreError::Damaged) => withheld.push(wanted.chunk),
+                Ok(_) | Err(StoreError::Damaged) => {
+                    let awaits = is_unread.then_some(Awaited::Member(peer));
+                    withheld.push(Withheld { chunk: wanted.chunk, awaits });
+                }
                 Err(StoreError::NotHere) => {}
                 // It may fail at every try, and must not hold up the others.
                 Err(error) => failure = failure.or(Some(error)),
@@ -87,12 +121,29 @@ impl<'a> Obtainer<'a> {
             self.gather(helpers.drain(..count).collect(), &mut pending).await;
             ready.extend(self.take_ready(&mut pending).await?);
         }
-        withheld.extend(pending.iter().map(|chunk| chunk.wanted.chunk));
         let undecoded = pending.iter().filter(|chunk| self.lacking(chunk) == 0);
         let sources = Vec::from_iter(undecoded.flat_map(|it| &it.records).map(|it| &it.header));
         self.repair.note_undecoded(sources).await;
-        withheld.extend(self.admit(ready).await?);
+        withheld.extend(
+            pending
+                .iter()
+                .map(|it| Withheld { chunk: it.wanted.chunk, awaits: self.awaited_by(it) }),
+        );
+        withheld.extend(self.admit(ready).await?.into_iter().map(Withheld::for_good));
         failure.map_or(Ok(withheld), |error| Err(error.into()))
+    }
+
+    /// What may yet bring a chunk that the shards at hand did not give.
+    fn awaited_by(&self, chunk: &Gathered) -> Option<Awaited> {
+        if self.repair.undecodable.contains(chunk.wanted.chunk) {
+            return None;
+        } else if chunk.unbuilt == Some(Unbuilt::KeyUnavailable) {
+            return Some(Awaited::Key);
+        }
+        let may_add = |node: &NodeId| !chunk.heard.contains(node) && !self.view.is_abandoned(*node);
+        let unheard = Vec::from_iter(self.group.witnesses().filter(may_add));
+        let first = unheard.first().filter(|_| unheard.len() >= self.lacking(chunk));
+        first.copied().map(Awaited::Member)
     }
 
     /// A proof may have counted a deputy's shard in place of its member's.
@@ -141,11 +192,14 @@ impl<'a> Obtainer<'a> {
                     _ => break,
                 }
             }
-            answers
+            (helper, answers)
         };
-        for answers in join_all(helpers.into_iter().map(fetch_all)).await {
-            for (chunk, answer) in pending.iter_mut().zip(answers) {
-                chunk.records.extend(answer.ok().filter(|record| self.is_of(chunk.wanted, record)));
+        for (helper, answers) in join_all(helpers.into_iter().map(fetch_all)).await {
+            for (chunk, Answer { record, is_unread }) in pending.iter_mut().zip(answers) {
+                let has_looked =
+                    matches!(record, Ok(_) | Err(StoreError::Damaged | StoreError::NotHere));
+                chunk.heard.extend((has_looked && !is_unread).then_some(helper));
+                chunk.records.extend(record.ok().filter(|record| self.is_of(chunk.wanted, record)));
             }
         }
     }
@@ -169,8 +223,8 @@ impl<'a> Obtainer<'a> {
                 .await?;
             for (chunk, record) in decodable.into_iter().zip(rebuilt) {
                 match record {
-                    Some(record) => ready.push(record),
-                    None => pending.push(chunk),
+                    Ok(record) => ready.push(record),
+                    Err(cause) => pending.push(Gathered { unbuilt: Some(cause), ..chunk }),
                 }
             }
         }

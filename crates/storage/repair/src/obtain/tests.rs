@@ -151,6 +151,25 @@ impl Rig {
         seal_shards(&key, self.id, owner, &Encoded::new(self.code, &content))
     }
 
+    /// As from a gateway that had a bit flip in the first parity shard, before it hashed that.
+    fn shards_with_wrong_parity(&self) -> Vec<Record> {
+        let (sound, needed) = (self.shards(1, 1000, 1), self.code.needed());
+        let mut bodies =
+            Vec::from_iter(sound.iter().map(|it| open(&key_of(it), it).unwrap().to_vec()));
+        bodies.iter_mut().for_each(|body| body.truncate(body.len() - 192));
+        bodies[needed][0] ^= 1;
+        let list = Vec::from_iter(bodies.iter().flat_map(|body| keyfall_crypto::digest(body).0));
+        let hashed =
+            [&[needed as u8, 6 - needed as u8][..], &1000_u32.to_le_bytes(), &list].concat();
+        Vec::from_iter(sound.iter().zip(bodies).map(|(record, shard)| {
+            resealed(record, |record, body| {
+                record.header.chunk.digest.0 =
+                    blake3::derive_key("keyfall 2027-01 shard list", &hashed);
+                *body = [shard, list.clone()].concat();
+            })
+        }))
+    }
+
     async fn put(&self, records: &[Record]) {
         for record in records {
             let holder = self.group().members[record.header.shard.number()].node;
@@ -621,25 +640,68 @@ async fn under_a_lost_key_a_new_member_reads_the_other_shards_once_and_again_whe
 #[tokio::test(start_paused = true)]
 async fn rule_3_a_shard_that_decodes_wrongly_is_not_stored() {
     let rig = Rig::new(Code::ThreePlusThree).await;
-    let sound = rig.shards(1, 1000, 1);
-    let mut bodies = Vec::from_iter(sound.iter().map(|it| open(&key_of(it), it).unwrap().to_vec()));
-    bodies.iter_mut().for_each(|body| body.truncate(body.len() - 192));
-    bodies[3][0] ^= 1;
-    let list = Vec::from_iter(bodies.iter().flat_map(|body| keyfall_crypto::digest(body).0));
-    let hashed = [&[3, 3][..], &1000_u32.to_le_bytes(), &list].concat();
-    let shards = Vec::from_iter(sound.iter().zip(bodies).map(|(record, shard)| {
-        resealed(record, |record, body| {
-            record.header.chunk.digest.0 =
-                blake3::derive_key("keyfall 2027-01 shard list", &hashed);
-            *body = [shard, list.clone()].concat();
-        })
-    }));
+    let shards = rig.shards_with_wrong_parity();
     rig.put(&shards[1..4]).await;
     rig.mend(0, &shards[0]).await;
     assert_eq!(rig.held(0, &shards[0]).await, None);
     rig.put(&shards[4..5]).await;
     rig.mend(0, &shards[0]).await;
     assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: miscomputed-shard"]
+async fn a_seat_whose_shard_was_computed_wrongly_gets_one_again_after_a_lost_disk() {
+    let mut rig = Rig::new(Code::FourPlusTwo).await;
+    let shards = rig.shards_with_wrong_parity();
+    rig.put(&shards).await;
+    rig.replace_disk(0).await.unwrap();
+    assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
+    rig.replace_disk(4).await.unwrap();
+    rig.mend(4, &shards[0]).await;
+    assert!(rig.held(4, &shards[0]).await.is_some(), "open bug: miscomputed-shard");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_refill_waits_while_no_key_node_gives_the_key_to_decode_with() {
+    for code in CODED {
+        let mut rig = Rig::new(code).await;
+        let shards = rig.write(1, 1000).await;
+        let away = || std::future::ready(Err(KeyError::unavailable("it is starting")));
+        rig.key_node.0.handle(move |_, _: Unwrap| away());
+        rig.key_node.0.handle(move |_, _: Bulk<Unwrap>| away());
+        let filled = rig.replace_disk(0).await;
+        assert!(matches!(filled, Err(RepairError::Awaited(_, Awaited::Key))), "{filled:?}");
+
+        FakeKeyService::serve(&rig.key_node.0, rig.repair(0).member.clone());
+        assert!(!rig.fill(0).await.unwrap());
+        assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
+    }
+}
+
+/// Two members list too few shards to show that the write was acknowledged.
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_refill_beside_a_rollback_waits_for_a_member_that_is_down_or_else_abandoned() {
+    for is_abandoned in [false, true] {
+        let mut rig = Rig::new(Code::ThreePlusThree).await;
+        let shards = rig.shards(1, 1000, 1);
+        rig.put(&shards[..5]).await;
+        rig.start(1, MemoryDisk::new(16 << 20)).await;
+        rig.repair(1).recovered.lock().clear();
+        rig.set_up(&[2], false).await;
+        let filled = rig.replace_disk(0).await;
+        assert!(matches!(filled, Err(RepairError::Awaited(..))), "{filled:?}");
+
+        match is_abandoned {
+            true => {
+                rig.change_view(|view| view.conditions.entry(node(2)).or_default().abandoned = true)
+                    .await
+            }
+            false => rig.set_up(&[2], true).await,
+        }
+        assert_eq!(rig.fill(0).await.unwrap(), is_abandoned);
+        assert_eq!(rig.held(0, &shards[0]).await.is_none(), is_abandoned);
+    }
 }
 
 #[tokio::test(start_paused = true)]
