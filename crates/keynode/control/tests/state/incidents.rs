@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_control::report;
-use keyfall_control::state::{Command, KeyCommand, KeyOrder};
+use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
 use keyfall_proto::operator::{
@@ -370,4 +370,31 @@ fn a_stolen_voter_that_joins_a_restored_control_gets_a_new_incident() {
     }
     let again = &world.state.view.thefts[&2];
     assert!(*again.stolen() == stolen && !again.is_contained());
+}
+
+#[test]
+fn an_evicted_voter_that_joins_a_restored_control_is_named_until_an_operator_decides() {
+    let node = NodeId(KEY_NODES[2]);
+    let is_named = |world: &World| {
+        let problems = world.reporter().cluster_status().problems;
+        problems.iter().any(|it| it.kind == "evicted-node-rejoined")
+    };
+    for (voters, is_stolen) in [(&KEY_NODES[..2], false), (&KEY_NODES, false), (&KEY_NODES, true)] {
+        let mut world = World::new(3);
+        let backup = world.state.clone();
+        world.change_node(node.0, NodeChange::Evict).unwrap();
+        let last = world.state.view.clone();
+        world.restore_voters(&backup, Timestamp(1 << 40), voters);
+        (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+        world.report_keys(voters);
+        let (order, change) = (Order::by(CLUSTER_ACTOR), NodeChange::Evict);
+        world.apply(Command::ChangeNode { order, node, change }).unwrap();
+        assert!(world.state.view.is_evicted(node));
+        assert_eq!(is_named(&world), voters.contains(&node.0));
+        match is_stolen {
+            true => administer(&mut world, Administration::OpenIncident(Stolen::KeyNode(node))),
+            false => world.change_node(node.0, change).map(drop).unwrap(),
+        }
+        assert!(!is_named(&world));
+    }
 }

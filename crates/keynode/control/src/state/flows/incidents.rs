@@ -54,8 +54,7 @@ impl State {
     /// A stolen key node has joined a restored control that had not yet heard of its eviction. It may
     /// have got the keys that replaced the stolen ones, so the whole answer begins again.
     pub(super) fn note_return_of_thief(&mut self, id: NodeId) {
-        let are_contained = incidents::thefts_of_node(&self.view, id).all(|it| it.1.is_contained());
-        if self.view.is_with_thief(id) && are_contained {
+        if incidents::thefts_of_node(&self.view, id).all(|it| it.1.is_contained()) {
             let reason = Some("the stolen node rejoined after a restore".into());
             let incident = Some(Arc::new(Incident { reason, ..Incident::default() }));
             let order = Order { incident, ..by_cluster() };

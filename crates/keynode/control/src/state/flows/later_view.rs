@@ -121,7 +121,11 @@ impl State {
             return;
         }
         if self.recovery.has_started_since_restore(&self.view, id) {
-            self.note_return_of_thief(id);
+            if self.view.is_with_thief(id) {
+                self.note_return_of_thief(id);
+            } else if self.format() >= FormatVersion::V7 {
+                self.recovery.name_rejoined_node(cx!(self), id);
+            }
         }
         let votes = self.view.nodes[&id].kind == NodeKind::KeyVoter;
         if !votes

@@ -24,6 +24,9 @@ use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{CLUSTER_ACTOR, Command, Keys, Members};
 
+/// Names both the problem and its entry in the audit.
+const REJOINED: &str = "evicted-node-rejoined";
+
 /// The parts of a view that show which side has changed them since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Baseline {
@@ -57,6 +60,8 @@ pub enum Subject {
     Voter(NodeId),
     Quota(TenantId),
     Pace(TenantId),
+    /// An evicted key node that has joined a restored control. From format 7.
+    Rejoined(NodeId),
 }
 
 pub(in crate::state) fn dismissal(view: &ClusterView, id: NodeId) -> Option<Dismissal> {
@@ -199,11 +204,12 @@ impl Recovery {
 
     fn name_lost_order(&mut self, cx: &mut Context, subject: Subject, advice: String) {
         if self.recall_mut().lost_orders.insert(subject, advice.clone()).as_ref() != Some(&advice) {
-            let about = match subject {
-                Subject::Quota(id) | Subject::Pace(id) => About::Tenant(id),
-                Subject::Settings | Subject::Voter(_) => About::Cluster,
+            let (action, about) = match subject {
+                Subject::Quota(id) | Subject::Pace(id) => ("lost-order", About::Tenant(id)),
+                Subject::Settings | Subject::Voter(_) => ("lost-order", About::Cluster),
+                Subject::Rejoined(_) => (REJOINED, About::Cluster),
             };
-            cx.audit(CLUSTER_ACTOR, "lost-order", about, advice);
+            cx.audit(CLUSTER_ACTOR, action, about, advice);
         }
     }
 
@@ -221,9 +227,18 @@ impl Recovery {
                 Administration::SetQuota { tenant, .. } => {
                     Vec::from_iter(keys.tenant_named(view, tenant).map(Subject::Quota))
                 }
+                Administration::OpenIncident(stolen) => {
+                    Vec::from_iter(stolen.node().map(Subject::Rejoined))
+                }
                 _ => Vec::new(),
             },
-            Command::ChangeNode { node, .. } => vec![Subject::Voter(*node)],
+            // The cluster's own eviction does not say in whose hands the node is.
+            Command::ChangeNode { order, node, .. } if order.actor == CLUSTER_ACTOR => {
+                vec![Subject::Voter(*node)]
+            }
+            Command::ChangeNode { node, .. } => {
+                vec![Subject::Voter(*node), Subject::Rejoined(*node)]
+            }
             Command::Steer { tenants, .. } => tenants.iter().copied().map(Subject::Pace).collect(),
             _ => Vec::new(),
         }
@@ -237,13 +252,14 @@ impl Recovery {
     pub fn lost_orders(&self, view: &ClusterView) -> impl Iterator<Item = Blocker> {
         let orders = self.recall.iter().flat_map(|recall| &recall.lost_orders);
         let open = orders.filter(|(subject, _)| match subject {
-            Subject::Settings => true,
+            Subject::Settings | Subject::Rejoined(_) => true,
             Subject::Voter(id) => dismissal(view, *id).is_none(),
             Subject::Quota(id) | Subject::Pace(id) => !view.tenants[id].is_emptied(),
         });
-        open.map(|(_, advice)| {
-            let why = "Control lost an order with a key voter, and has not taken it back.";
-            Blocker::new("order-lost", format!("{why} {advice}"))
+        let why = "Control lost an order with a key voter, and has not taken it back.";
+        open.map(move |(subject, advice)| match subject {
+            Subject::Rejoined(id) => Blocker::new(REJOINED, advice).on(&view.nodes[id].name),
+            _ => Blocker::new("order-lost", format!("{why} {advice}")),
         })
     }
 
@@ -265,5 +281,17 @@ impl Recovery {
                      `keyfall node resume {name}`."
         );
         self.name_lost_order(cx, Subject::Voter(id), advice);
+    }
+
+    /// Only an operator knows whether that node is in the wrong hands, so control asks.
+    pub(in crate::state) fn name_rejoined_node(&mut self, cx: &mut Context, id: NodeId) {
+        let name = quoted(&cx.view.nodes[&id].name);
+        let advice = format!(
+            "{name} was evicted after the backup, and joined the restored control. It may have got \
+             keys that were made after its eviction. If it may be in the wrong hands, run \
+             `keyfall incident open --key-node {name}`. Otherwise confirm its eviction with \
+             `keyfall node evict {name}`."
+        );
+        self.name_lost_order(cx, Subject::Rejoined(id), advice);
     }
 }

@@ -1,0 +1,81 @@
+"""A voter that was evicted after a backup, and starts while control is restored from it."""
+
+from __future__ import annotations
+
+import shutil
+
+import pytest
+
+from .lab import STORAGE, VOTERS, Lab
+from .scenes import problems
+from .test_former_key_nodes import evict
+from .test_procedures import back_up
+from .verdicts import expect, open_bug, require, within
+
+REJOINED = "evicted-node-rejoined"
+REPORT_THEFT = ("incident", "open", "--key-node", "key-3", "--yes")
+
+
+def rejoin_beside_a_later_key(lab: Lab, is_stolen: bool) -> str:
+    """Returns that key's fingerprint. key-2 is left down, so control cannot evict key-3 yet."""
+    lab.found()
+    lab.bucket("acme")
+    lab.settle()
+    old = back_up(lab, "old")
+    lab.kill("key-3")
+    evict(lab, "key-3")
+    lab.order(*(REPORT_THEFT if is_stolen else ("key", "rotate", "acme")))
+    later = str(lab.admin("key", "list", "acme")[1]["fingerprint"])
+    new = back_up(lab, "new")
+    lab.dev("down")
+    for name in VOTERS[:2]:
+        shutil.rmtree(lab.data(name))
+    for folder, *options in ((old, "--control"), (new,)):
+        node = ("--node", lab.config("key-1"), "--backup-key", folder.with_suffix(".key"))
+        lab.order("backup", "restore", folder, *options, *node)
+    lab.dev("start", "key-1", "--no-wait")
+
+    def is_founded() -> bool:
+        lab.attempt("node", "skip-recovery", "key-1", "--yes")
+        return bool(lab.member("key-1")["up"])
+
+    def has_joined() -> bool:
+        if not lab.process("key-3")["pid"]:  # It first sets its state aside, and exits.
+            lab.dev("start", "key-3", "--no-wait")
+        return bool(lab.member("key-3")["up"])
+
+    require(within(60, is_founded), "control was not restored")
+    require(within(60, has_joined), "the evicted voter did not join")
+    for name in STORAGE:
+        lab.dev("start", name, "--no-wait")
+    require(within(45, lambda: "evicted-voter" in problems(lab)), "control has not heard of it")
+    return later
+
+
+@open_bug("evicted-voter-returns-during-restore")
+@pytest.mark.time_limit(300)
+@pytest.mark.parametrize("is_stolen", [False, True])
+def test_an_evicted_voter_gets_no_later_key_from_a_restored_control(
+    lab: Lab, is_stolen: bool
+) -> None:
+    later = rejoin_beside_a_later_key(lab, is_stolen)
+
+    has_key = within(45, lambda: any(lab.data("key-3").glob(f"keys/*{later}*")))
+
+    expect(not has_key, "it has a key that was made after its eviction")
+
+
+@pytest.mark.time_limit(300)
+@pytest.mark.parametrize("answer", [("node", "evict", "key-3", "--yes"), REPORT_THEFT])
+def test_a_rejoined_voter_is_named_until_an_operator_answers(
+    lab: Lab, answer: tuple[str, ...]
+) -> None:
+    rejoin_beside_a_later_key(lab, is_stolen=False)
+    lab.dev("start", "key-2")
+    require(within(60, lambda: lab.member("key-3")["state"] == "evicted"), "it was not evicted")
+    require(within(45, lambda: lab.order("key", "rotate", "acme")), "orders are still refused")
+
+    expect(REJOINED in problems(lab), "the status does not say that it may have later keys")
+    expect(within(30, lambda: REJOINED in str(lab.audit())), "the audit does not say it")
+    lab.order(*answer)
+    expect(REJOINED not in problems(lab), "the answer does not count")
