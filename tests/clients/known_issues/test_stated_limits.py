@@ -11,7 +11,7 @@ from cluster import MIB
 from .faults import WallClock, drop_packets, failing
 from .lab import STORAGE, VOTERS, Lab, in_parallel
 from .scenes import acme, problems
-from .test_keys_and_dates import after_a_reboot, retain, soon
+from .test_keys_and_dates import after_a_reboot, retain, sign_ahead, soon, wait_in
 from .verdicts import expect, open_bug, require, within
 
 
@@ -30,8 +30,12 @@ def test_a_retention_that_is_set_under_slow_clocks_ends_at_its_date(lab: Lab) ->
     expect(within(20, lambda: delete().status == 204), f"after its date: {delete().body!r}")
 
 
-@open_bug("no-clock-knows-that-a-date-has-come")
-def test_a_delete_past_its_date_is_not_denied_under_slow_clocks_after_an_outage(lab: Lab) -> None:
+@pytest.mark.parametrize(
+    "signed_s", [0, pytest.param(-600, marks=open_bug("no-clock-knows-that-a-date-has-come"))]
+)
+def test_a_delete_past_its_date_is_not_denied_under_slow_clocks_after_an_outage(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch, signed_s: int
+) -> None:
     clock = WallClock(lab)
     lab.plan()
     lab.up(clock.env)
@@ -41,10 +45,28 @@ def test_a_delete_past_its_date_is_not_denied_under_slow_clocks_after_an_outage(
         lab.up(clock.env)
         clock.shift(-600)
         time.sleep(3)
-        delete = retain(bucket, soon())
+        sign_ahead(monkeypatch, signed_s)
+        delete, held = retain(bucket, soon()), retain(bucket, soon(), hold="ON")
+        running = retain(bucket, soon(200))
         time.sleep(6)
 
-        expect(delete().status != 403, "a delete was denied after its retention's date")
+        require((held().status, running().status) == (403, 403), "a sure refusal is put off")
+        wait_in(delete())
+
+
+def test_a_clients_fast_clock_ends_no_retention_and_counts_only_if_the_clusters_disagree(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    clock = WallClock(lab)
+    lab.plan()
+    lab.up(clock.env)
+    delete = retain(lab.bucket("acme", locked=True), soon(200))
+    sign_ahead(monkeypatch, 400)
+
+    expect(within(20, lambda: delete().status == 403), "a sure refusal is put off")
+    clock.shift(-60)
+    expect(within(20, lambda: delete().status != 403), "the client's clock does not count")
+    expect(wait_in(delete()) > 60, "the wait is too short")
 
 
 @open_bug("node-lost-at-the-founding")

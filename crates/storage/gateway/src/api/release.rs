@@ -1,6 +1,7 @@
 //! Lifting holds and bypassing `GOVERNANCE` retention, each of which is audited first.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use keyfall_objects::{Changed, Clock, Lock, ObjectChange, Query, Refusal, Retention, Wanted};
 use keyfall_proto::catalog::ObjectName;
@@ -12,6 +13,9 @@ use super::{Caller, convert, is_no_object, object_in};
 use crate::data::{Failure, RACE_RETRIES};
 use crate::error::{not_audited, raced, refused};
 use crate::panics::uncontained;
+
+/// A smaller difference between the wall clocks and the least time may be only the delay of a message.
+const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 
 impl Caller {
     /// Returns the version that was recorded, which alone may be released.
@@ -70,6 +74,11 @@ impl Caller {
     fn refusal_by(&self, lock: Lock, heeds_hold: bool) -> S3Error {
         let member = &self.backend.member;
         let wall = Timestamp::now().max(member.control_clock().unwrap_or_default());
+        // If these two disagree, both may be behind. The client's clock then counts too, though it
+        // can only turn a denial into a wait.
+        let is_in_doubt = member
+            .least_time()
+            .is_some_and(|least| least.since(wall).max(wall.since(least)) > CLOCKS_AGREE_WITHIN);
         let may_be_overdue = |retention: &Retention| {
             // Wall clocks that are all behind the least time may be right, unless the period too has run out.
             let is_ahead_of_slow_clocks = retention.until > wall
@@ -79,6 +88,7 @@ impl Caller {
                     .zip(member.least_time())
                     .is_some_and(|(end, now)| now < end);
             member.may_have_come(retention.until) && !is_ahead_of_slow_clocks
+                || is_in_doubt && wall < retention.until && retention.until <= self.signed_at
         };
         let Some(retention) = lock.sole_obstacle(heeds_hold).filter(may_be_overdue) else {
             return refused(Refusal::Locked);
