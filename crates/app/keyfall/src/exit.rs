@@ -1,4 +1,5 @@
-//! Exit codes: 0 done, 1 failed, 2 wrong usage, 3 refused because it is not safe yet.
+//! Exit codes: 0 done, 1 failed, 2 wrong usage, 3 refused because it is not safe yet. The
+//! server has 4 for a key node that has left for good, so that its supervisor does not start it again.
 
 use std::process::ExitCode;
 
@@ -32,6 +33,7 @@ pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let (label, code) = match error.downcast_ref() {
         Some(Refusal::Usage(_)) => ("error", 2),
         Some(Refusal::NotSafeYet(_)) => ("refused", 3),
+        None if error.is::<keyfall_node::HasLeft>() => ("error", 4),
         None => ("error", 1),
     };
     eprintln!("{label}: {error:#}");

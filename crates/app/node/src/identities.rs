@@ -123,7 +123,7 @@ async fn left_earlier(config: &NodeConfig) -> anyhow::Error {
     }
     let attest = "attest that with `keyfall certificate disk-destroyed`";
     match erase_leftovers(config).await {
-        Ok(()) => anyhow!("{}, but cannot tell control; {attest}", HasLeft(None)),
+        Ok(()) => anyhow!(HasLeft(None)).context(format!("control cannot be told; {attest}")),
         Err(cause) => anyhow!(
             "this key node has left the cluster, but {} still has key files ({cause:#}); unless \
              they are needed, erase them by hand, and {attest}",

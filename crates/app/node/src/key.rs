@@ -19,10 +19,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Host, unlabelled};
 
-/// Why a former key node does not start.
+/// Why a former key node does not start. It has nothing left to erase, so another start cannot help.
 #[derive(Debug, thiserror::Error)]
 #[error("this key node has left the cluster, and has erased its keys")]
-pub(crate) struct HasLeft(pub Option<Leftovers>);
+pub struct HasLeft(pub(crate) Option<Leftovers>);
 
 fn has_left(erased: Erased) -> anyhow::Error {
     let error = anyhow::Error::new(HasLeft(erased.leftovers));

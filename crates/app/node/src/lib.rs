@@ -21,6 +21,7 @@ pub use config::{KeyNode, NodeConfig, S3Config, read_toml};
 pub use data_dir::{claim as claim_data_dir, refuse_copy_on_write};
 use identities::Identities;
 pub use identities::{LEFT_FILE, S3_FILE, TRUST_FILE, identity_file, load as load_identity};
+pub use key::HasLeft;
 pub use keyfall_gateway::abort_on_panics_outside_requests;
 pub use node::{Host, Node};
 pub use restart_proof::erase_restart_proof;

@@ -154,7 +154,7 @@ fn an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used() 
 
     let node = cluster.key_nodes().remove(3);
     let start = || cluster.try_run(&format!("server --config {}", node.config_path().display()));
-    assert_says(start(), 1, &["has erased its keys"]);
+    assert_says(start(), 4, &["has erased its keys"]);
     fs::remove_dir_all(&node.data_dir).unwrap();
     fs::rename(node.dir().join("old-disk"), &node.data_dir).unwrap();
     let key_files = || {
@@ -167,6 +167,6 @@ fn an_evicted_key_node_confirms_its_erasure_only_from_a_disk_that_it_has_used() 
     assert_says(start(), 1, &["still has key files", "did not seal"]);
     assert_eq!(key_files(), own + 1);
     fs::remove_file(strangers).unwrap();
-    assert_says(start(), 1, &["has erased its keys", "disk-destroyed"]);
+    assert_says(start(), 4, &["has erased its keys", "disk-destroyed"]);
     assert_eq!((key_files(), accounted_for(&cluster)), (0, 1.into()));
 }

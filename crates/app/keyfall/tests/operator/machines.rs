@@ -200,7 +200,9 @@ fn a_voter_that_has_left_keeps_no_identity_to_sign_with_and_is_given_none() {
     cluster.run("admin-token add dana --dir .");
     assert!(!identity.try_exists().unwrap());
     assert_says(cluster.try_run("node token key-3 --dir ."), 1, &["has left"]);
-    assert_says(cluster.try_run("server --config nodes/key-3/keyfall.toml"), 1, &["has left"]);
+    assert_says(cluster.try_run("server --config nodes/key-3/keyfall.toml"), 4, &["has left"]);
+    let unit = include_str!("../../../../../deploy/keyfall.service");
+    assert!(unit.lines().any(|line| line == "RestartPreventExitStatus=4"));
 }
 
 #[test]
