@@ -90,7 +90,7 @@ went on without what it had. I had the model write that off too, which [hid a se
 ## Where it lives
 
 `/run/keyfall` or `/dev/shm`, and only on a tmpfs: on a disk it could be restored with the data. The folder is named for the data directory's path, not for the node's id, so that a copy on the same machine has its own.
-Orphans are removed only after ten idle minutes, because a data directory in another mount namespace looks gone.
+Orphans are removed only after ten idle minutes [by the boot clock](bugs/fast-clock-removes-others-proofs.md), because a data directory in another mount namespace looks gone.
 
 **Not solved.** A snapshot of a running machine with its memory. Comparing the wall clock with the boot clock would often show it, but only after NTP has stepped, and a step for any other reason would stop service. The resumed process
 needs no proof to vote anyway.

@@ -1,5 +1,6 @@
 //! Where a node keeps its restart proof: a private folder in memory, for one data directory and one boot.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -21,6 +22,9 @@ const SHARED_MEMORY: &str = "/dev/shm";
 const USER_PREFIX: &str = "keyfall-";
 /// Has the boot's id, a line break, and the data directory's path.
 const ORIGIN: &str = "origin";
+/// Has the boot clock's seconds when a proof was first seen as it is, a line break, and its files' dates.
+const SEEN: &str = "seen";
+const UPTIME: &str = "/proc/uptime";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const RAMFS_MAGIC: u32 = 0x8584_58f6;
@@ -108,22 +112,39 @@ fn make_private(folder: &Path) -> Result<()> {
 
 /// Removes the proofs that nobody has written for `idle`, and whose data directories are gone.
 fn remove_orphans(own: &Path, idle: Duration) {
-    let is_idle = |path: &Path| {
+    // The wall clock may have jumped, so this only saves a closer look at most proofs.
+    let seems_idle = |path: &Path| {
         let written = fs::metadata(path).and_then(|it| it.modified());
         written.is_ok_and(|at| at.elapsed().is_ok_and(|since| since >= idle))
     };
-    for folder in folders_in(own, "").into_iter().filter(|folder| is_idle(folder)) {
+    for folder in folders_in(own, "").into_iter().filter(|folder| seems_idle(folder)) {
         let origin = fs::read(folder.join(ORIGIN)).unwrap_or_default();
         let data_dir = origin.splitn(2, |byte| *byte == b'\n').nth(1).unwrap_or_default();
-        let mut files = fs::read_dir(&folder).into_iter().flatten().flatten();
         if let Ok(false) = Path::new(std::ffi::OsStr::from_bytes(data_dir)).try_exists()
-            && files.all(|file| is_idle(&file.path()))
+            && time_unchanged(&folder).is_ok_and(|time| time >= Some(idle))
             && let Ok(lock) = File::open(&folder)
             && lock.try_lock().is_ok()
         {
             _ = fs::remove_dir_all(&folder);
         }
     }
+}
+
+/// How long ago an earlier call found the proof as it is now, by the boot clock. `None` if none did.
+fn time_unchanged(folder: &Path) -> Result<Option<Duration>> {
+    let mut dates = BTreeMap::new();
+    for file in fs::read_dir(folder)?.flatten().filter(|file| file.file_name() != SEEN) {
+        dates.insert(file.file_name(), file.metadata()?.modified()?);
+    }
+    let dates = format!("{dates:?}");
+    let uptime = fs::read_to_string(UPTIME)?;
+    let now: u64 = uptime.split('.').next().unwrap_or_default().parse()?;
+    let note = fs::read_to_string(folder.join(SEEN)).unwrap_or_default();
+    if let Some((then, _)) = note.split_once('\n').filter(|(_, seen)| *seen == dates) {
+        return Ok(Some(Duration::from_secs(now.saturating_sub(then.parse()?))));
+    }
+    fs::write(folder.join(SEEN), format!("{now}\n{dates}"))?;
+    Ok(None)
 }
 
 /// Links are left out. A folder that cannot be read has none.
@@ -226,12 +247,31 @@ mod tests {
             folder.try_exists().unwrap()
         };
         fs::remove_dir(machine.1.path()).unwrap();
+        assert!(survives(Duration::ZERO), "it is seen for the first time");
         assert!(survives(Duration::ZERO), "its node runs");
         drop(running);
         assert!(survives(KEEP_ORPHANS_FOR));
         fs::create_dir(machine.1.path()).unwrap();
         assert!(survives(Duration::ZERO), "its node may start again");
         fs::remove_dir(machine.1.path()).unwrap();
+        fs::write(folder.join("later"), "").unwrap();
+        assert!(survives(Duration::ZERO), "it was written since it was seen");
         assert!(!survives(Duration::ZERO));
+    }
+
+    #[test]
+    fn a_jump_of_the_wall_clock_costs_no_proof_whose_data_directory_is_out_of_sight() {
+        let machine = machine();
+        let folder = leave_proof(&machine);
+        fs::remove_dir(machine.1.path()).unwrap();
+        let before_jump = std::time::SystemTime::now() - 2 * KEEP_ORPHANS_FOR;
+        for _ in 0..3 {
+            let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
+            for path in files.chain([folder.clone()]) {
+                File::open(path).unwrap().set_modified(before_jump).unwrap();
+            }
+            remove_orphans(folder.parent().unwrap(), KEEP_ORPHANS_FOR);
+            assert!(folder.join("proof").try_exists().unwrap());
+        }
     }
 }
