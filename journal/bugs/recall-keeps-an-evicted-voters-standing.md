@@ -1,6 +1,6 @@
-# A recall keeps the standing of an evicted voter that it marks as down
+# A recall kept the standing of an evicted voter that it marks as down
 
-Open. Found by control's random commands (`control/tests/transcript`), which broke an invariant in 15 of 700 runs. It is older than the split of the state.
+Found by control's random commands (`control/tests/transcript`), which broke an invariant in 15 of 700 runs. It is older than the split of the state.
 
 **Steps.** A key voter is evicted and still holds a lease. Control loses the end of its log, and takes a storage node's later view whole.
 
@@ -8,6 +8,6 @@ Open. Found by control's random commands (`control/tests/transcript`), which bro
 
 **Effect.** A debug build panics at that invariant. A release does not check it, and keeps a stale standing for a node that is evicted. No wrong answer was seen, and none was looked for on real processes.
 
-**Why it stays.** The split had to leave every stored byte as it was, and a fix changes what a logged command does. It would drop the standing in `take_node`, from format 7 on.
+**Fix.** `take_node` drops the standing, from format 7 on. Format 6 keeps it, since a fix there would change what a logged command does.
 
-`a_recall_that_marks_an_evicted_voter_as_down_drops_its_standing` is expected to fail. Until it passes, the random commands end such a voter's lease before a recall.
+**Test.** `a_recall_that_marks_an_evicted_voter_as_down_drops_its_standing` was expected to fail, and passes. The random commands end such a voter's lease before a recall only in earlier formats.

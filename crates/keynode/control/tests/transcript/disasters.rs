@@ -116,14 +116,14 @@ impl Run {
     }
 
     pub fn tell_memory(&mut self, id: NodeId, nonce: u64) {
-        // See `journal/bugs/recall-keeps-an-evicted-voters-standing.md`.
+        // Before format 7 a recall keeps such a voter's standing, which breaks an invariant.
         let view = &self.state.view;
         let evicted = view
             .nodes
             .iter()
             .filter(|(id, it)| it.up && it.kind == NodeKind::KeyVoter && view.is_evicted(**id));
         let leases = Vec::from_iter(evicted.map(|(id, _)| (*id, self.state.members[id].renewals)));
-        if !leases.is_empty() {
+        if view.format < FormatVersion::V7 && !leases.is_empty() {
             self.apply(Command::Expire(leases));
         }
         let disk = self.disks.get(&id).copied();

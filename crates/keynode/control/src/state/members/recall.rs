@@ -80,6 +80,10 @@ impl Members {
             let Node { incarnation, start, membership, .. } = view.nodes[&id];
             view.nodes[&id] = Node { incarnation, start, membership, ..later.nodes[&id].lasting() };
             self.take_pin(view, id, later.pins.get(&id));
+            // The node is down now, and an evicted voter may have had a lease until here.
+            if view.format >= FormatVersion::V7 {
+                self.records[&id].standing = None;
+            }
         }
     }
 

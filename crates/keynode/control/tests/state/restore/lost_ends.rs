@@ -1,7 +1,5 @@
 //! Control goes on without the end of its log, and a storage node shows that early or late.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use keyfall_control::state::{Command, Gap, State, Without};
 use keyfall_member::Memory;
 use keyfall_proto::control::ControlError;
@@ -71,7 +69,6 @@ fn advice(world: &World) -> String {
 }
 
 #[test]
-#[should_panic = "open bug: recall-keeps-an-evicted-voters-standing"]
 fn a_recall_that_marks_an_evicted_voter_as_down_drops_its_standing() {
     let mut world = World::new(3);
     world.change_node(3, NodeChange::Evict).unwrap();
@@ -79,13 +76,10 @@ fn a_recall_that_marks_an_evicted_voter_as_down_drops_its_standing() {
     world.add_access_key(TENANT, "LOST").unwrap();
     let lost = world.state.view.clone();
     lose_all_since(&mut world, &earlier, DATE);
-    // A debug build checks this invariant itself, with a message of its own.
-    _ = catch_unwind(AssertUnwindSafe(|| show(&mut world, 11, &lost)));
-    let (is_up, record) = (world.state.view.is_up(NodeId(3)), &world.state.members[&NodeId(3)]);
-    assert!(
-        is_up || record.standing.is_none(),
-        "open bug: recall-keeps-an-evicted-voters-standing"
-    );
+    assert!(world.state.members[&NodeId(3)].standing.is_some());
+    show(&mut world, 11, &lost);
+    assert!(!world.state.view.is_up(NodeId(3)));
+    assert_eq!(world.state.members[&NodeId(3)].standing, None);
 }
 
 #[test]
