@@ -146,9 +146,14 @@ impl FormerDisks {
 }
 
 impl Members {
+    /// Whether a disk that the node had before its present one is neither back nor given up.
+    pub(super) fn awaits_earlier_disk(&self, view: &ClusterView, id: NodeId) -> bool {
+        self.records[&id].former_disks.awaits_one_before(view.nodes[&id].incarnation)
+    }
+
     /// Whether a group with too few witnesses waits for this node's earlier disk, or an operator's word.
     pub fn awaits_disk_for_group(&self, view: &ClusterView, id: NodeId) -> bool {
-        self.records[&id].former_disks.awaits_one_before(view.nodes[&id].incarnation)
+        self.awaits_earlier_disk(view, id)
             && view.groups_kept_on(id).any(|(_, group)| {
                 group.has_too_few_witnesses() && group.witnesses().all(|witness| witness != id)
             })

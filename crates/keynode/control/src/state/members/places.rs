@@ -120,7 +120,7 @@ impl Members {
                 record
                     .left_disk_behind
                     .is_some_and(|at| clock.uptime() < at + EARLIER_DISK_MISSED_FOR)
-                    && record.former_disks.awaits_one_before(view.nodes[other].incarnation)
+                    && self.awaits_earlier_disk(view, *other)
             })
         })
     }

@@ -31,7 +31,7 @@ impl Members {
         let former = &self.records[&node].former_disks;
         view.format >= FormatVersion::V3
             && former.any_since(Revision(recovery.least_start().0))
-            && former.awaits_one_before(view.nodes[&node].incarnation)
+            && self.awaits_earlier_disk(view, node)
     }
 
     /// Takes from a later view whether an evicted storage node was drained, and whether

@@ -32,7 +32,7 @@ impl Members {
         };
         view.format >= FormatVersion::V4
             && group.witnesses().count() < group.code().majority()
-            && self.records[&id].former_disks.awaits_one_before(view.nodes[&id].incarnation)
+            && self.awaits_earlier_disk(view, id)
             && (self.waits_by_time(view, clock, placement, id) || ranges_wait())
     }
 
@@ -44,7 +44,7 @@ impl Members {
         placement: &Placement,
         id: NodeId,
     ) -> bool {
-        self.records[&id].former_disks.awaits_one_before(view.nodes[&id].incarnation)
+        self.awaits_earlier_disk(view, id)
             && view.groups_kept_on(id).any(|(_, group)| {
                 group.witnesses().filter(|witness| *witness != id).count() >= group.code().needed()
                     && self.must_not_join(view, clock, placement, id, group)
