@@ -2,6 +2,7 @@
 //!
 //! A tenant may hold at most four times what stays free. Alone it gets four fifths, and however
 //! many are greedy, something is left for a newcomer. What is freed goes to whoever holds least.
+//! Within a tenant, small amounts go ahead of large ones.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::error::slow_down;
 
 const HELD_PER_FREE: u64 = 4;
+/// An amount is small if the capacity holds so many of it.
+const SMALL_FROM_PARTS: u64 = 1024;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 /// How often a waiter asks itself whether to give up.
 pub(crate) const RECHECK: Duration = Duration::from_millis(50);
@@ -86,7 +89,22 @@ impl Budget {
         accounts.used > accounts.capacity / 2
     }
 
+    /// `None` if it would have to wait.
+    pub fn try_take(&self, tenant: TenantId, amount: u64) -> Option<Share> {
+        self.take_or_count_ahead(tenant, amount).ok()
+    }
+
+    fn take_or_count_ahead(&self, tenant: TenantId, amount: u64) -> Result<Share, usize> {
+        let mut accounts = self.0.lock();
+        let ahead = accounts.place_in_queue(tenant, amount);
+        match ahead == 0 && accounts.try_take(tenant, amount) {
+            true => Ok(Share { budget: self.clone(), tenant, amount }),
+            false => Err(ahead),
+        }
+    }
+
     /// Waits briefly, then gives `SlowDown`.
+    #[cfg(test)]
     pub async fn take(&self, tenant: TenantId, amount: u64) -> S3Result<Share> {
         self.take_unless(tenant, amount, |waited, _| waited >= PATIENCE).await
     }
@@ -98,20 +116,17 @@ impl Budget {
         amount: u64,
         gives_up: impl Fn(Duration, usize) -> bool,
     ) -> S3Result<Share> {
-        let ahead = {
-            let mut accounts = self.0.lock();
-            let ahead = accounts.waiting.get(&tenant).map_or(0, VecDeque::len);
-            if ahead == 0 && accounts.try_take(tenant, amount) {
-                return Ok(Share { budget: self.clone(), tenant, amount });
-            }
-            ahead
+        let ahead = match self.take_or_count_ahead(tenant, amount) {
+            Ok(share) => return Ok(share),
+            Err(ahead) => ahead,
         };
         if gives_up(Duration::ZERO, ahead) {
             return Err(slow_down());
         }
         let (began, (grant, mut granted)) = (Instant::now(), oneshot::channel());
         self.update(|accounts| {
-            accounts.waiting.entry(tenant).or_default().push_back(Waiter { amount, grant });
+            let place = accounts.place_in_queue(tenant, amount);
+            accounts.waiting.entry(tenant).or_default().insert(place, Waiter { amount, grant });
             true
         });
         loop {
@@ -192,6 +207,12 @@ impl Drop for Share {
 impl Accounts {
     fn held(&self, tenant: TenantId) -> u64 {
         self.held.get(&tenant).copied().unwrap_or(0)
+    }
+
+    fn place_in_queue(&self, tenant: TenantId, amount: u64) -> usize {
+        let is_small = |amount| amount <= self.capacity / SMALL_FROM_PARTS;
+        let is_ahead = |waiter: &Waiter| is_small(waiter.amount) || !is_small(amount);
+        self.waiting.get(&tenant).map_or(0, |queue| queue.partition_point(is_ahead))
     }
 
     fn try_take(&mut self, tenant: TenantId, amount: u64) -> bool {

@@ -284,8 +284,30 @@ pub(crate) struct Pass {
     /// As a tick, and exactly.
     working_since: Option<(u64, Instant)>,
     worked: Duration,
+    awaits_client: bool,
+    /// Its other waits that are no load. Its steps can wait side by side.
+    waits: u32,
     /// `None` while it waits.
     share: Option<Share>,
+}
+
+/// A request, as its steps know it. A download's later ones outlast its pass.
+pub(crate) trait Requester: Sized {
+    fn with_pass(&self, change: impl FnOnce(&mut Pass));
+
+    /// The request is no load until the result is dropped.
+    fn idle(&self) -> Idle<'_, Self> {
+        self.with_pass(Pass::begin_wait);
+        Idle(self)
+    }
+}
+
+pub(crate) struct Idle<'a, R: Requester>(&'a R);
+
+impl<R: Requester> Drop for Idle<'_, R> {
+    fn drop(&mut self) {
+        self.0.with_pass(Pass::end_wait);
+    }
 }
 
 impl Gate {
@@ -352,8 +374,9 @@ impl Gate {
             load.tick(load.now).arrived += 1;
             load.waiting += 1;
         });
-        let (working_since, worked, share) = Default::default();
-        let mut pass = Pass { gate: self.clone(), tenant, working_since, worked, share };
+        let (working_since, worked, awaits_client, waits, share) = Default::default();
+        let gate = self.clone();
+        let mut pass = Pass { gate, tenant, working_since, worked, awaits_client, waits, share };
         let gives_up = |waited, ahead| {
             self.update(tenant, None, |_| ());
             self.loads.lock().turns_away(tenant, waited, ahead)
@@ -371,8 +394,25 @@ impl Gate {
 }
 
 impl Pass {
-    /// A request that waits for its client, or for the audit, is no load.
+    /// A request that waits for its client is no load.
     pub fn set_working(&mut self, is_working: bool) {
+        self.awaits_client = !is_working;
+        self.recount();
+    }
+
+    /// Nor is one that waits for the audit, or for its tenant's turns.
+    fn begin_wait(&mut self) {
+        self.waits += 1;
+        self.recount();
+    }
+
+    fn end_wait(&mut self) {
+        self.waits -= 1;
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        let is_working = !self.awaits_client && self.waits == 0;
         if is_working != self.working_since.is_some() {
             let since = self.stop_working();
             let (now, _) = self.gate.update(self.tenant, None, |load| {

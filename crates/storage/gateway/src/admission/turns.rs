@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use keyfall_types::TenantId;
 use parking_lot::Mutex;
+use s3s::S3Result;
 use tokio::time::{Instant, sleep};
 
 use super::window::{Demand, Window, Work};
-use super::{Gate, WINDOW};
-use crate::budget::{Budget, Share};
+use super::{Gate, Requester, WINDOW};
+use crate::budget::{Budget, PATIENCE, Share};
 
 /// About as much work as a small request.
 const BYTES_PER_COST: u64 = 128 << 10;
@@ -27,6 +28,8 @@ const STALLED_AT_LATEST: Duration = Duration::from_secs(8);
 const MOST_STRAGGLERS: usize = 2;
 const BACKLOGS_IN_A_BURST: f32 = 4.0;
 const SHORTEST_TIMER: Duration = Duration::from_millis(1);
+/// On busy cores a window can leave a tenant a sixth of its rate, and must not get it refused for that.
+const PATIENCE_BEHIND_TURNS: Duration = PATIENCE.saturating_mul(8);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Step {
@@ -121,7 +124,13 @@ impl Turns {
 
     /// Runs `work` in the tenant's turn. It refuses nothing, since the request has been admitted.
     /// `work` must wait for no client, and for no other turn.
-    pub async fn take<T>(&self, tenant: TenantId, step: Step, work: impl Future<Output = T>) -> T {
+    pub async fn take<T>(
+        &self,
+        tenant: TenantId,
+        request: &impl Requester,
+        step: Step,
+        work: impl Future<Output = T>,
+    ) -> T {
         let Some(cost) = step.cost() else { return work.await };
         let queue = if let Step::Write { .. } = step { &self.writes } else { &self.others };
         queue.update(tenant, |steps, _| steps.waiting += cost);
@@ -130,9 +139,15 @@ impl Turns {
             queue.update(tenant, |_, _| ());
             false
         };
-        let Ok(share) = queue.budget.take_unless(tenant, cost, look_for_stalls).await else {
-            return work.await;
+        let share = match queue.budget.try_take(tenant, cost) {
+            Some(share) => Ok(share),
+            None => {
+                // Or the tenant's window for requests would narrow too, and keep its small ones out.
+                let _idle = request.idle();
+                queue.budget.take_unless(tenant, cost, look_for_stalls).await
+            }
         };
+        let Ok(share) = share else { return work.await };
         let is_open = queue.update(tenant, |steps, _| {
             (steps.waiting, steps.at_work) = (steps.waiting - cost, steps.at_work + cost);
             steps.begun += 1;
@@ -157,9 +172,31 @@ impl Turns {
         drop(turn);
         outcome
     }
+
+    /// Takes `bytes` of the gateway's `buffers`. While a tenant's steps wait for turns, its requests
+    /// keep their buffers for longer, so a wait for those is one for turns too.
+    pub async fn take_buffers(
+        &self,
+        tenant: TenantId,
+        request: &impl Requester,
+        buffers: &Budget,
+        bytes: u64,
+    ) -> S3Result<Share> {
+        if let Some(share) = buffers.try_take(tenant, bytes) {
+            return Ok(share);
+        }
+        let is_behind_turns = self.writes.holds_back(tenant) || self.others.holds_back(tenant);
+        let _idle = is_behind_turns.then(|| request.idle());
+        let patience = if is_behind_turns { PATIENCE_BEHIND_TURNS } else { PATIENCE };
+        buffers.take_unless(tenant, bytes, |waited, _| waited >= patience).await
+    }
 }
 
 impl Queue {
+    fn holds_back(&self, tenant: TenantId) -> bool {
+        self.tenants.lock().get(&tenant).is_some_and(|steps| steps.waiting > 0)
+    }
+
     fn update<T>(&self, tenant: TenantId, change: impl FnOnce(&mut Steps, Duration) -> T) -> T {
         let (now, has_neighbours) = (self.gate.now(), self.gate.has_neighbours(tenant));
         let mut tenants = self.tenants.lock();

@@ -315,7 +315,8 @@ impl Caller {
         let bytes = self.download(source.name, oldest_key, source.selected, memory).await?;
         let bytes = bytes.map(|chunk| self.check_key().and(chunk));
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
-        let staged = data::stage(&self.backend, to, size..=size, algorithm, bytes).await?;
+        let staged =
+            data::stage(&self.backend, &self.exchange, to, size..=size, algorithm, bytes).await?;
         self.confirm_access().await.map(|()| staged)
     }
 }

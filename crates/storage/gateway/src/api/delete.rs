@@ -70,8 +70,9 @@ impl Caller {
                 note(NO_ANSWER);
                 let headers = HeaderMap::new();
                 let delete = self.delete(&bucket, &target, bypass_governance_retention, &headers);
-                let turn = self.backend.turns.take(self.tenant, Step::KeyOfBatch, Box::pin(delete));
-                let outcome = turn.await;
+                let (step, delete) = (Step::KeyOfBatch, Box::pin(delete));
+                let outcome =
+                    self.backend.turns.take(self.tenant, &self.exchange, step, delete).await;
                 let status = outcome.as_ref().map_or_else(status_of, |_| StatusCode::NO_CONTENT);
                 note(status.as_u16());
                 (target, outcome)

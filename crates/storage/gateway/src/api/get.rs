@@ -80,7 +80,7 @@ impl Caller {
     ) -> S3Result<impl Stream<Item = S3Result<Bytes>> + Send + Unpin + use<>> {
         let newest_revoked = (self.backend.member.view().tenants.get(&self.tenant))
             .and_then(|tenant| tenant.revoked_versions().last());
-        let download = pin!(data::download(&self.backend, name, selected, memory));
+        let download = pin!(data::download(&self.backend, &self.exchange, name, selected, memory));
         match newest_revoked.is_some() && oldest_key <= newest_revoked {
             true => self.exchange.idle_during(download).await,
             false => download.await,

@@ -160,7 +160,7 @@ impl Caller {
         let memory = Some(self.buffers(u64::from(size) * ENTRY_BYTES).await?);
         let (step, list) =
             (Step::Page { entries: listing.limit }, pin!(self.backend.list(listing)));
-        let mut entries = self.backend.turns.take(self.tenant, step, list).await?;
+        let mut entries = self.backend.turns.take(self.tenant, &self.exchange, step, list).await?;
         let truncated = entries.len() > size.into();
         entries.truncate(size.into());
         Ok(Page { size: size.into(), entries, truncated, memory })

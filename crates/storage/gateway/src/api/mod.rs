@@ -150,8 +150,9 @@ impl Caller {
         ObjectName { tenant: self.tenant, bucket: bucket.to_owned(), key: key.to_owned() }
     }
 
-    async fn buffers(&self, bytes: u64) -> S3Result<Share> {
-        self.backend.buffers.take(self.tenant, bytes).await
+    pub async fn buffers(&self, bytes: u64) -> S3Result<Share> {
+        let Backend { turns, buffers, .. } = &*self.backend;
+        turns.take_buffers(self.tenant, &self.exchange, buffers, bytes).await
     }
 
     /// A version that is an object. A delete marker is an error.

@@ -156,7 +156,8 @@ impl Caller {
         let body = body.inspect_ok(|bytes| second.iter_mut().for_each(|sum| sum.update(bytes)));
         let algorithm = algorithm.unwrap_or(checksum::DEFAULT);
         let sizes = if self.is_length_a_bound { 0 } else { offered.size }..=offered.size;
-        let staged = data::stage(&self.backend, name, sizes, algorithm, body).await?;
+        let staged =
+            data::stage(&self.backend, &self.exchange, name, sizes, algorithm, body).await?;
         let trailers = self.trailers.get().ok_or_else(incomplete)?;
         offered.claims.check(staged.md5, &staged.checksum, Some(trailers))?;
         self.confirm_access().await?;

@@ -24,7 +24,7 @@ use super::{Backend, CHUNKS_IN_FLIGHT};
 use crate::admission::Step;
 use crate::budget::{Share, counted};
 use crate::error::{store_failed, unavailable};
-use crate::front::await_lease;
+use crate::front::{Exchange, await_lease};
 use crate::panics::uncontained;
 
 /// A download that has begun cannot be sent to another node, so it waits out a short outage of
@@ -35,6 +35,7 @@ type Slice = (ChunkRef, Range<u32>);
 
 struct Download {
     backend: Arc<Backend>,
+    exchange: Exchange,
     name: ObjectName,
     demand: Demand,
     own_memory: Arc<Mutex<Share>>,
@@ -61,6 +62,7 @@ pub(crate) fn download_bytes(selected: &Selected) -> u64 {
 /// Reads the first chunk before it returns, so that most failures can still be told in a status.
 pub(crate) async fn download(
     backend: &Arc<Backend>,
+    exchange: &Exchange,
     name: ObjectName,
     selected: Selected,
     memory: Share,
@@ -69,6 +71,7 @@ pub(crate) async fn download(
         demand: backend.replicas.note_download((name.position(), selected.bytes.start)),
         own_memory: Arc::new(Mutex::new(memory)),
         backend: backend.clone(),
+        exchange: exchange.clone(),
         name,
         reading: VecDeque::new(),
         slices: selected.first.slices.into(),
@@ -110,7 +113,8 @@ impl Download {
                 self.slices.push_front(slice);
                 break;
             };
-            let read = read(self.backend.clone(), tenant, slice.clone(), self.demand, memory);
+            let (backend, exchange) = (self.backend.clone(), self.exchange.clone());
+            let read = read(backend, exchange, tenant, slice.clone(), self.demand, memory);
             if self.is_finished() {
                 // The only chunk needs no task of its own.
                 return read.await.map(Some).inspect_err(|_| self.slices.push_front(slice));
@@ -154,6 +158,7 @@ impl Download {
 
 async fn read(
     backend: Arc<Backend>,
+    exchange: Exchange,
     tenant: TenantId,
     (chunk, wanted): Slice,
     demand: Demand,
@@ -161,7 +166,7 @@ async fn read(
 ) -> S3Result<Bytes> {
     let read = pin!(backend.replicas.read(tenant, &chunk, demand));
     let step = Step::Read { bytes: chunk.len.into() };
-    let plain = backend.turns.take(tenant, step, uncontained(read)).await;
+    let plain = backend.turns.take(tenant, &exchange, step, uncontained(read)).await;
     let plain = plain.map_err(store_failed)?;
     let bytes = plain.slice(wanted.start as usize..wanted.end as usize);
     Ok(counted(bytes, memory))

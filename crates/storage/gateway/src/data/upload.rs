@@ -25,6 +25,7 @@ use super::quota::Uploading;
 use super::{Backend, CHUNKS_IN_FLIGHT};
 use crate::admission::Step;
 use crate::error::{store_failed, unavailable};
+use crate::front::Exchange;
 
 /// A body whose chunks are stored, but to which nothing refers yet.
 pub(crate) struct Staged {
@@ -38,6 +39,7 @@ pub(crate) struct Staged {
 /// even with a commit under way, since a write that commits after all stays live.
 struct Chunks {
     backend: Arc<Backend>,
+    exchange: Exchange,
     owner: Arc<Owner>,
     stored: Vec<ChunkRef>,
     storing: VecDeque<JoinHandle<S3Result<(ChunkRef, KeyVersion)>>>,
@@ -49,6 +51,7 @@ struct Chunks {
 /// Stores `body`, whose size must be among `sizes`.
 pub(crate) async fn stage(
     backend: &Arc<Backend>,
+    exchange: &Exchange,
     object: ObjectName,
     sizes: RangeInclusive<u64>,
     algorithm: Algorithm,
@@ -58,6 +61,7 @@ pub(crate) async fn stage(
     let ticket = backend.catalog.begin_write();
     let mut chunks = Chunks {
         backend: backend.clone(),
+        exchange: exchange.clone(),
         owner: Arc::new(Owner { object, write: ticket.id() }),
         stored: Vec::new(),
         storing: VecDeque::new(),
@@ -181,12 +185,17 @@ impl Chunks {
 
     fn spawn_write(&mut self, step: Step, chunk: Bytes, on_turn: impl FnOnce() + Send + 'static) {
         let (backend, owner) = (self.backend.clone(), self.owner.clone());
+        let exchange = self.exchange.clone();
         self.storing.push_back(tokio::spawn(async move {
             let write = async {
                 on_turn();
                 backend.replicas.write(&owner, chunk).await
             };
-            backend.turns.take(owner.object.tenant, step, write).await.map_err(store_failed)
+            backend
+                .turns
+                .take(owner.object.tenant, &exchange, step, write)
+                .await
+                .map_err(store_failed)
         }));
     }
 

@@ -139,6 +139,6 @@ async fn admit_document(
         claims.checksum = None;
     }
     let memory = documents::memory_for(operation, bytes);
-    let memory = caller.backend.buffers.take(caller.tenant, memory).await?;
+    let memory = caller.buffers(memory).await?;
     Ok(Some((Document::new(claims, bytes as usize), memory)))
 }

@@ -21,7 +21,7 @@ use super::form::{self, Form};
 use super::key_watch::KeyWatch;
 use super::signature::{Chain, PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
 use super::slow_clients::Allowance;
-use crate::admission::Pass;
+use crate::admission::{Pass, Requester};
 use crate::api::{Caller, Trailers, number_header};
 use crate::budget::Share;
 use crate::checksum::Hasher;
@@ -102,14 +102,18 @@ impl Exchange {
 
     /// Admission does not count the request as load meanwhile.
     pub async fn idle_during<T>(&self, wait: impl Future<Output = T>) -> T {
-        self.lock().pass.iter_mut().for_each(|pass| pass.set_working(false));
-        let outcome = wait.await;
-        self.lock().pass.iter_mut().for_each(|pass| pass.set_working(true));
-        outcome
+        let _idle = self.idle();
+        wait.await
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, ExchangeState> {
         self.0.lock()
+    }
+}
+
+impl Requester for Exchange {
+    fn with_pass(&self, change: impl FnOnce(&mut Pass)) {
+        self.lock().pass.as_mut().map(change);
     }
 }
 

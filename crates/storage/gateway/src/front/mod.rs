@@ -89,7 +89,9 @@ struct Unanswered<'a> {
 
 impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
-        let state = self.exchange.lock();
+        let mut state = self.exchange.lock();
+        // The writes that it began may outlast it.
+        state.pass = None;
         // Until its body has come, the wait may be the client's own.
         if !state.body_unread {
             self.front.record_wait(&state, self.method, self.started, Duration::ZERO);

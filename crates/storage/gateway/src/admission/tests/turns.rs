@@ -7,6 +7,17 @@ use super::*;
 const CHUNK: Step = Step::Write { bytes: 1 << 20 };
 const PAGE: Step = Step::Page { entries: 1001 };
 const SECONDS: u64 = 12;
+static NO_PASS: Admitted = Admitted(None);
+
+struct Admitted(Option<Mutex<Pass>>);
+
+impl Requester for Admitted {
+    fn with_pass(&self, change: impl FnOnce(&mut Pass)) {
+        if let Some(pass) = &self.0 {
+            change(&mut pass.lock());
+        }
+    }
+}
 
 /// Each client takes `step` again and again, for `work` on a core and `delay` besides.
 /// Returns how many steps end in a second.
@@ -21,7 +32,7 @@ async fn rate_of_steps(site: &Site, clients: usize, step: Step, work: u64, delay
     let client = async |nth: usize| {
         let mut steps = 0;
         while site.began.elapsed().as_secs() < SECONDS {
-            turns[nth % turns.len()].take(GREEDY, step, take_step()).await;
+            turns[nth % turns.len()].take(GREEDY, &NO_PASS, step, take_step()).await;
             steps += 1;
         }
         steps
@@ -93,7 +104,7 @@ async fn a_deep_queue_is_not_taken_for_the_time_that_a_chunk_needs() {
                     sleep(ms(2)).await;
                 }
             };
-            turns.take(GREEDY, CHUNK, slices).await;
+            turns.take(GREEDY, &NO_PASS, CHUNK, slices).await;
             sleep(ms(6000 * u64::from(nth == 0))).await;
         }
     };
@@ -113,7 +124,7 @@ async fn a_burst_of_chunks_is_let_in_whole_only_if_its_tenant_is_alone() {
             begun.set(begun.get() + 1);
             std::future::pending::<()>().await;
         };
-        let burst = join_all((0..300).map(|_| turns.take(GREEDY, CHUNK, chunk())));
+        let burst = join_all((0..300).map(|_| turns.take(GREEDY, &NO_PASS, CHUNK, chunk())));
         _ = tokio::time::timeout(ms(100), burst).await;
         assert_eq!(begun.get(), let_in);
     }
@@ -124,19 +135,19 @@ async fn turns_being_timed() -> Turns {
     let gate = gate();
     drop(gate.admit(QUIET).await.unwrap());
     let turns = Turns::new(gate);
-    join_all((0..10).map(|_| turns.take(GREEDY, CHUNK, sleep(ms(30))))).await;
+    join_all((0..10).map(|_| turns.take(GREEDY, &NO_PASS, CHUNK, sleep(ms(30))))).await;
     turns
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_step_that_hangs_or_is_dropped_holds_no_other_up_for_long() {
     let (turns, began) = (turns_being_timed().await, Instant::now());
-    let mut hung = Box::pin(turns.take(GREEDY, CHUNK, std::future::pending::<()>()));
+    let mut hung = Box::pin(turns.take(GREEDY, &NO_PASS, CHUNK, std::future::pending::<()>()));
     assert!((&mut hung).now_or_never().is_none());
     let mut has_run = false;
-    _ = turns.take(GREEDY, CHUNK, async { has_run = true }).now_or_never();
+    _ = turns.take(GREEDY, &NO_PASS, CHUNK, async { has_run = true }).now_or_never();
     assert!(!has_run);
-    turns.take(GREEDY, CHUNK, async {}).await;
+    turns.take(GREEDY, &NO_PASS, CHUNK, async {}).await;
     assert!(began.elapsed() <= ms(300), "{:?}", began.elapsed());
 }
 
@@ -144,7 +155,7 @@ async fn a_step_that_hangs_or_is_dropped_holds_no_other_up_for_long() {
 async fn a_cached_chunks_turn_waits_for_a_timer_only_behind_a_window() {
     for (turns, least) in [(Turns::new(gate()), Duration::ZERO), (turns_being_timed().await, ms(1))]
     {
-        let began = turns.take(GREEDY, CHUNK, async { Instant::now() }).await;
+        let began = turns.take(GREEDY, &NO_PASS, CHUNK, async { Instant::now() }).await;
         assert_eq!(began.elapsed(), least);
     }
 }
@@ -152,10 +163,10 @@ async fn a_cached_chunks_turn_waits_for_a_timer_only_behind_a_window() {
 #[tokio::test(start_paused = true)]
 async fn small_chunks_and_other_tenants_wait_for_no_turn() {
     let (turns, began) = (turns_being_timed().await, Instant::now());
-    let mut running = Box::pin(turns.take(GREEDY, CHUNK, std::future::pending::<()>()));
+    let mut running = Box::pin(turns.take(GREEDY, &NO_PASS, CHUNK, std::future::pending::<()>()));
     assert!((&mut running).now_or_never().is_none());
-    turns.take(GREEDY, Step::Write { bytes: 133_000 }, async {}).await;
-    turns.take(QUIET, CHUNK, async {}).await;
+    turns.take(GREEDY, &NO_PASS, Step::Write { bytes: 133_000 }, async {}).await;
+    turns.take(QUIET, &NO_PASS, CHUNK, async {}).await;
     assert_eq!(began.elapsed(), Duration::ZERO);
 }
 
@@ -167,14 +178,14 @@ async fn longest_page(writers: u32, stall: u64) -> Duration {
     let writer = async |_| {
         while goes_on() {
             let time = if site.began.elapsed() < ms(2000) { 30 } else { stall };
-            turns.take(GREEDY, CHUNK, async { sleep(ms(time)).await }).await;
+            turns.take(GREEDY, &NO_PASS, CHUNK, async { sleep(ms(time)).await }).await;
         }
     };
     let lister = async {
         let mut longest = Duration::ZERO;
         while goes_on() {
             let began = Instant::now();
-            turns.take(GREEDY, PAGE, async { sleep(ms(5)).await }).await;
+            turns.take(GREEDY, &NO_PASS, PAGE, async { sleep(ms(5)).await }).await;
             longest = longest.max(began.elapsed());
             sleep(ms(100)).await;
         }
@@ -197,26 +208,48 @@ async fn a_page_does_not_wait_long_behind_its_tenants_stalled_writes() {
     assert!(longest < ms(10), "{longest:?}");
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic = "open bug: small-requests-wait-behind-turns"]
-async fn a_tenants_small_requests_do_not_wait_behind_its_listings() {
+/// The clients' pages take 15 ms of a core each, and the buffers hold 153 of them. None may be refused.
+/// Returns the p99 of the same tenant's small requests, and of a quiet tenant's.
+async fn p99s_beside_listings(clients: u64) -> (Duration, Duration) {
     let site = Site::new(1, |_| ms(1));
-    let turns = Turns::new(site.gates[0].clone());
-    let page = async || {
-        let _core = site.cores.acquire().await;
-        sleep(ms(15)).await;
+    let (turns, buffers) = (Turns::new(site.gates[0].clone()), Budget::new(192 << 20));
+    let request = async |tenant, bytes, step, work| {
+        let sent = Instant::now();
+        let request = Admitted(Some(Mutex::new(site.gates[0].admit(tenant).await.unwrap())));
+        let _memory = turns.take_buffers(tenant, &request, &buffers, bytes).await.unwrap();
+        let work = async {
+            let _core = site.cores.acquire().await;
+            sleep(ms(work)).await;
+        };
+        turns.take(tenant, &request, step, work).await;
+        sleep(ms(1)).await;
+        sent.elapsed()
     };
     let lister = async |_| {
         while site.began.elapsed().as_secs() < SECONDS {
-            let _pass = site.gates[0].admit(GREEDY).await.unwrap();
-            turns.take(GREEDY, PAGE, page()).await;
+            request(GREEDY, 1 << 20, PAGE, 15).await;
         }
     };
-    let (_, own, quiet) = tokio::join!(
-        join_all((0..100).map(lister)),
-        site.steady(GREEDY, 20, SECONDS),
-        site.steady(QUIET, 20, SECONDS)
-    );
-    let (own, quiet) = (p99(own[40..].to_vec()), p99(quiet[40..].to_vec()));
-    assert!(own <= quiet * 3, "open bug: small-requests-wait-behind-turns: {own:?}, {quiet:?}");
+    let small = async |tenant, nth| {
+        sleep(ms(nth * 50)).await;
+        request(tenant, 16 << 10, Step::Read { bytes: 16 << 10 }, 1).await
+    };
+    let steady = |tenant| join_all((0..SECONDS * 20).map(move |nth| small(tenant, nth)));
+    let (_, own, quiet) =
+        tokio::join!(join_all((0..clients).map(lister)), steady(GREEDY), steady(QUIET));
+    (p99(own[40..].to_vec()), p99(quiet[40..].to_vec()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenants_small_requests_do_not_wait_behind_its_listings() {
+    let (own, quiet) = p99s_beside_listings(100).await;
+    assert!(own <= quiet * 3, "{own:?} against {quiet:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_that_fill_the_buffers_behind_turns_are_queued_and_let_small_requests_pass() {
+    for clients in [300, 1000] {
+        let (own, quiet) = p99s_beside_listings(clients).await;
+        assert!(own <= quiet * 3, "{own:?} against {quiet:?} beside {clients}");
+    }
 }
