@@ -345,7 +345,9 @@ impl Shared {
                 continue;
             };
             let figures = sweeps.iter().map(|(_, it)| (it.bytes_done, it.bytes_left));
-            let figures = figures.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+            // The load lists only the largest sweeps, and all of those may be waiting for their turn.
+            let done_by_all = if id.is_none() { load.meter.bytes_done } else { 0 };
+            let figures = figures.fold((done_by_all, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
             let unchanged = earlier.get(&id).filter(|it| (it.0, it.1) == (figures, patience));
             stands.insert(id, unchanged.copied().unwrap_or((figures, patience, Instant::now())));
         }
@@ -491,6 +493,23 @@ mod tests {
     async fn a_sweep_that_waits_behind_another_does_not_hang() {
         let queued = SweepProgress { is_queued: true, ..SweepProgress::default() };
         assert!(!is_named_beside_a_running_sweep(queued).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn sweeps_that_wait_hang_only_if_those_that_the_load_leaves_out_stand_still_too() {
+        for (bytes_per_look, is_sick) in [(1, false), (0, true)] {
+            let mut view = ClusterView::default();
+            view.tenants.insert(TenantId(1), Arc::new(Tenant::default()));
+            let (member, _control) = Member::fake(NodeId(1), view);
+            let queued = SweepProgress { is_queued: true, ..SweepProgress::default() };
+            member.update_load(|load| load.sweeps = vec![(TenantId(1), queued)]);
+            for _ in 0..8 {
+                member.update_load(|load| load.meter.bytes_done += bytes_per_look);
+                member.shared.standing();
+                sleep(STALL / 2).await;
+            }
+            assert_eq!(member.shared.standing().troubles.contains_key(&Work::Sweep), is_sick);
+        }
     }
 
     async fn is_named_beside_a_running_sweep(still: SweepProgress) -> bool {
