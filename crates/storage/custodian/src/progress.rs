@@ -20,6 +20,8 @@ use crate::sweep::Sweep;
 const PUBLISH_EVERY: Duration = Duration::from_millis(500);
 /// Thousands of jobs may begin at once.
 const PUBLISH_AT_MOST_EVERY: Duration = Duration::from_millis(25);
+/// A report looks at every unfinished sweep, so with thousands the reports come less often.
+const PAUSE_PER_SWEEP: Duration = Duration::from_micros(100);
 /// A sweep goes in bursts, and the time left must not jump with them.
 const RATE_WINDOW: Duration = Duration::from_secs(30);
 const MAX_SWEEPS_SHOWN: usize = 32;
@@ -72,6 +74,10 @@ impl ProgressReports {
         }
     }
 
+    pub fn count_unfinished(&self) -> u32 {
+        self.unfinished.lock().len() as u32
+    }
+
     pub async fn keep_publishing(&self, member: &Member) {
         let (began, mut samples) = (Instant::now(), VecDeque::new());
         loop {
@@ -90,7 +96,7 @@ impl ProgressReports {
             let meter =
                 SweepMeter { at: now - began, bytes_done: swept, bytes_read: swept, bytes_left: 0 };
             if self.publish(member, bytes_per_s as u64, meter) {
-                sleep(PUBLISH_AT_MOST_EVERY).await;
+                sleep(PUBLISH_AT_MOST_EVERY.max(PAUSE_PER_SWEEP * self.count_unfinished())).await;
                 timeout(PUBLISH_EVERY, self.changed.notified()).await.ok();
             } else {
                 self.changed.notified().await;

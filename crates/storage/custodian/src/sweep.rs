@@ -50,6 +50,8 @@ const FAILURE_LAPSES: Duration = Duration::from_secs(15);
 /// Longer than the pauses and the key call of the next try.
 const LACK_LAPSES: Duration = Duration::from_secs(25);
 const COUNT_COPIES_EVERY: Duration = Duration::from_millis(250);
+/// All the sweeps of a node together count no more often, since thousands may be waiting for their turn.
+const PAUSE_PER_COUNT: Duration = Duration::from_millis(2);
 const MAX_STUCK_SHOWN: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,6 +101,9 @@ pub struct Sweep {
     all: Arc<AllSweeps>,
     pub tenant: TenantId,
     orders: watch::Sender<Orders>,
+    /// Tells of each change of its tenant, or of this node's right to keys. If a sweep watched the
+    /// view, each job's end would wake all the others.
+    news: watch::Sender<()>,
     pub steered: Steered,
     /// Of the view as it began, which is after the start that left any segment unread.
     began: Revision,
@@ -216,9 +221,10 @@ impl Sweep {
         let (steering, counts) = (watch::Sender::new(steering), all.reports.counts.clone());
         let (rank, blocks) = (watch::Sender::new(rank), Some(all.blocks.clone()));
         let steered = Steered { steering, rank, blocks, counts, ..Steered::default() };
-        let (orders, (pass, state)) = (watch::Sender::new(orders), Default::default());
+        let orders = watch::Sender::new(orders);
+        let (news, pass, state, waiting) = Default::default();
         let began = all.rewriter.opener.member.view().revision;
-        Arc::new(Self { all, tenant, orders, steered, began, pass, state, waiting: Arc::default() })
+        Arc::new(Self { all, tenant, orders, news, steered, began, pass, state, waiting })
     }
 
     pub fn task(self: &Arc<Self>) -> SweepTask {
@@ -242,6 +248,7 @@ impl Sweep {
         self.steered.rank.send_if_modified(|old| std::mem::replace(old, rank) != rank);
         self.orders.send_if_modified(|old| std::mem::replace(old, orders.clone()) != orders);
         self.steered.steering.send_if_modified(|old| std::mem::replace(old, steering) != steering);
+        self.news.send_replace(());
     }
 
     /// A deleted tenant has no bucket, so nothing refers to its copies, and no key to rewrite them under.
@@ -431,7 +438,7 @@ impl Sweep {
         let is_forbidden = |view: &ClusterView| {
             revoked(view) != revoked(before) || view.is_denied_keys(me) != before.is_denied_keys(me)
         };
-        _ = member.watch().wait_for(|view| is_forbidden(view)).await;
+        _ = self.news.subscribe().wait_for(|()| is_forbidden(&member.view())).await;
     }
 
     /// Returns once a quarter of the copies that would be left have been dropped, as after a move.
@@ -439,7 +446,8 @@ impl Sweep {
         let count = || (live_amount(&self.segments_left()).copies, self.totals().copies);
         let (left_before, done_before) = count();
         loop {
-            sleep(COUNT_COPIES_EVERY).await;
+            let sweeps = self.all.reports.count_unfinished();
+            sleep(COUNT_COPIES_EVERY.max(PAUSE_PER_COUNT * sweeps)).await;
             let (left, done) = count();
             if (left_before + done_before).saturating_sub(left + done) > left / 3 {
                 return;
