@@ -134,7 +134,7 @@ They are alike at twice the peak. At five times the runs overlap, but the middle
 | A trial of [two](bugs/small-requests-wait-behind-turns.md) [changes](bugs/stall-passes-for-a-flood.md), neither kept as it was | 2,097 | 957, 426, 655 | 777, and **12 quiet requests were refused** |
 | The same again | 2,167 | 1,378, 184, 295 | 677, 451, 918 |
 
-So at five times the peak, two of six runs with shares held the quiet tenant for over 3 s. The cause is not known. The second had opened about twice the usual number of connections.
+So at five times the peak, two of six runs with shares held the quiet tenant for over 3 s. The second had opened about twice the usual number of connections. A later trace found that [timings hid the flood](bugs/timings-hide-a-flood.md), and that [its connections fill the cores](bugs/flood-of-connections.md).
 
 | `large-noisy_tenant` | 0.3.0 | Shares | The trial |
 |---|---|---|---|

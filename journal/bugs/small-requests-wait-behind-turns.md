@@ -48,6 +48,8 @@ The buffers hold 38 uploads. The other ten probably began to wait before any ste
 **The busy tenant's large requests pay for it.** Where the gate used to hold them, they now finish at about half the rate. I guess that the gate's bursts kept widening the window for steps.
 On these cores, which other programs filled, the downloads mostly kept a sixth to two fifths of their rate in 0.3.0, and once a twentieth.
 
+With 16 s for buffers, 500 downloads ran for 25 s, once. The median small read took 5.1, and none was refused, while 628 finished. In 0.3.0 it took 608, and 9,416 were refused, while 2,584 finished.
+
 `large-downloads_starve_other_tenants` holds: the quiet median went from 3.4 to 9.5.
 
 **Tests.** `a_tenants_small_requests_do_not_wait_behind_its_listings` and `listings_that_fill_the_buffers_behind_turns_are_queued_and_let_small_requests_pass` had a p99 of 582 and 1,152 ms while a wait for a turn counted as work.

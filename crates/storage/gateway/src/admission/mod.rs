@@ -228,6 +228,8 @@ struct Loads {
     all: Load,
     tenants: BTreeMap<TenantId, (Load, Window)>,
     forget_tenants_at: u64,
+    /// Up to this tick, some tenant counts as held back by its window.
+    backlog_until: u64,
     /// From control, while the cluster is congested. Stalled requests then count too.
     most_at_work: Option<u32>,
     /// The share of the time in which this process gets no core.
@@ -236,10 +238,9 @@ struct Loads {
 
 impl Loads {
     fn turns_away(&mut self, tenant: TenantId, waited: Duration, ahead: usize) -> bool {
-        let is_open = |(_, window): &(Load, Window)| window.is_open();
-        if is_open(&self.tenants[&tenant]) {
-            // Its turn comes first while another tenant's backlog is the overload.
-            let is_spared = ahead == 0 && waited >= TICK && !self.tenants.values().all(is_open);
+        if self.tenants[&tenant].1.is_open() {
+            // Its turns come first while another tenant's backlog is the overload.
+            let is_spared = (ahead as u64) < ALWAYS_AT_WORK && self.all.now < self.backlog_until;
             return (!is_spared || waited >= PATIENCE) && self.all.turns_away(waited, ahead, false);
         }
         let is_flood = self.all.sum(|it| it.arrived) as f32 > self.all.best_rate * FLOOD_FROM_TIMES
@@ -360,8 +361,12 @@ impl Gate {
         }
         let cap = window.limit(demand, has_neighbours).map(|limit| limit + its.not_working());
         let rest = window.rest(demand);
-        if window.is_timing() {
+        let is_open = window.is_open();
+        if window.causes_the_backlog() {
             loads.all.ticks_of_work = 0.0;
+        }
+        if !is_open {
+            loads.backlog_until = tick + TICKS as u64;
         }
         drop(loads);
         let capacity = Budget::capacity_for_one_to_hold(most_held).min(self.most_requests);

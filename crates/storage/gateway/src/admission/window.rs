@@ -197,6 +197,12 @@ impl Window {
         matches!(self.phase, Phase::Timing(_))
     }
 
+    /// A timing holds nearly all work back, so the backlog that it makes is no sign of an overload.
+    /// Slow timings follow one another with no gap, and must not hide a flood that was there before.
+    pub fn causes_the_backlog(&self) -> bool {
+        matches!(self.phase, Phase::Timing(timing) if !self.began_in_a_flood(timing))
+    }
+
     pub fn latest_time(&self) -> Duration {
         self.latest
     }
@@ -340,9 +346,12 @@ impl Window {
         let length = demand.now.saturating_sub(timing.began);
         let usual = self.usual.due_rate(demand.now) * length.as_secs_f32();
         let growth = demand.total() - timing.demand_before;
-        let is_flood =
-            demand.is_overloaded || timing.demand_before > self.turn_cost * FLOOD_FROM_TURNS;
+        let is_flood = demand.is_overloaded || self.began_in_a_flood(timing);
         !is_flood && growth > usual + self.turn_cost * MOST_TURNS_FROM_WAITING_CLIENTS
+    }
+
+    fn began_in_a_flood(&self, timing: Timing) -> bool {
+        timing.demand_before > self.turn_cost * FLOOD_FROM_TURNS
     }
 
     /// The first time, the other gateways may not have been timing. The second time, its clients do

@@ -216,3 +216,53 @@ async fn a_flood_that_follows_a_pause_of_its_clients_is_refused_at_once() {
         assert!(longest < ms(250), "{longest:?} after {pause_s} s");
     }
 }
+
+/// A tenant sends 1,000 requests a second to two cores, which need `work_ms` for each.
+/// Returns the most that waited at once, and how many of a quiet tenant's requests were refused.
+async fn flood_of_a_slow_cluster(seed: u64, work_ms: u64, quiet_per_s: u64) -> (u64, usize) {
+    let gate = Gate::new(2048, Timestamp(1_800_000_000_000 + seed * 130));
+    let (core, began, most_waiting) = (Semaphore::new(2), Instant::now(), std::cell::Cell::new(0));
+    let request = async |tenant, at_ms: u64| {
+        sleep_until(began + ms(at_ms)).await;
+        most_waiting.set(most_waiting.get().max(gate.loads.lock().all.waiting));
+        let Ok(_pass) = gate.admit(tenant).await else { return true };
+        let _core = core.acquire().await;
+        sleep(ms(work_ms)).await;
+        false
+    };
+    let mut random = SmallRng::seed_from_u64(seed);
+    let quiet = (0..quiet_per_s * 3).map(|_| request(QUIET, random.random_range(..3000)));
+    let (_, refused) =
+        tokio::join!(join_all((100..3000).map(|at| request(GREEDY, at))), join_all(quiet));
+    (most_waiting.get(), refused.into_iter().filter(|is_refused| *is_refused).count())
+}
+
+/// Each request that waits holds a connection, whose handshake slows every tenant.
+#[tokio::test(start_paused = true)]
+async fn timings_that_follow_one_another_do_not_let_a_flood_pile_up() {
+    let mut seen = Vec::new();
+    for (work_ms, seed) in [10, 20, 30].into_iter().cycle().zip(0..9) {
+        seen.push(flood_of_a_slow_cluster(seed, work_ms, 25).await.0);
+    }
+    assert!(seen.iter().all(|most_waiting| *most_waiting < 500), "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_tenant_is_not_refused_for_anothers_flood_though_a_few_of_its_requests_wait() {
+    let mut seen = Vec::new();
+    for (work_ms, seed) in [10, 20, 30].into_iter().cycle().zip(0..9) {
+        seen.push(flood_of_a_slow_cluster(seed, work_ms, 40).await.1);
+    }
+    assert!(seen.iter().all(|refused| *refused == 0), "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: slow-flood-passes-for-a-failover"]
+async fn a_flood_whose_requests_take_a_third_of_a_second_does_not_pile_up() {
+    let mut seen = Vec::new();
+    for seed in 0..6 {
+        seen.push(flood_of_a_slow_cluster(seed, 30, 0).await.0);
+    }
+    let is_bounded = seen.iter().all(|most_waiting| *most_waiting < 500);
+    assert!(is_bounded, "open bug: slow-flood-passes-for-a-failover: {seen:?}");
+}
