@@ -20,11 +20,13 @@ Up to 125 jobs, the pauses are as before. The three changes were timed only toge
 
 | | The job's CPU, s | Elapsed, s | Reports of a hung disk | The dry run's CPU, s |
 |---|---|---|---|---|
-| 0.3.0 | 228 / 269 | 107 / 221 | 3 / 4 | 25 / 23 |
-| Before | 300 / 328 | 208 / 274 | 4 / 4 | 16 / 16 |
-| After | 226 / 201 | 176 / 182 | 0 / 0 | 16 / 15 |
+| 0.3.0 | 228 / 269 / failed | 107 / 221 / failed | 3 / 4 | 25 / 23 / 24 |
+| Before | 300 / 328 / 257 | 208 / 274 / 111 | 4 / 4 / 4 | 16 / 16 / 12 |
+| After | 226 / 201 / 217 | 176 / 182 / 105 | 0 / 0 / 0 | 16 / 15 / 12 |
 
-**The job still costs about 50 ms of CPU a tenant,** and that still grows with their number. Key nodes take over a third of it. No function has a tenth of a profile.
+In 0.3.0's third turn the command ended at once, since a key node had no lease.
+
+**The job still costs about 54 ms of CPU a tenant,** against about half of that with 1,000 tenants. Key nodes take over a third of it. No function has a tenth of a profile.
 The ones at the top suggest work that each batch of ended jobs does for all tenants: storage nodes store the whole view and list all segments, and key nodes list their files and go through the roster. That was left.
 
 Not chosen: to count no copies until a sweep has its turn. A job that shrinks while it waits would then stay in the lane of large runs.
@@ -36,59 +38,60 @@ in which the rows after `key rekey --all` ran beside its job. An empty cell is a
 
 | | 1,000 tenants: 0.3.0 | After the fix | One tenant | 8,000 | Elapsed for those, ms |
 |---|---|---|---|---|---|
-| tenant create, N | 1450 | 1300 | 90 | 6660 | 3941 |
-| a bucket and two objects each | 11910 | 10980 | 50 | 71400 | 37500 |
-| nothing, for 3 s | 470 | 450 | 430 | 440 | 3018 |
-| before: 20 /status | 140 | 150 | 40 | 300 | 530 |
-| before: 20 /tenants | 160 | 110 | 40 | 370 | 535 |
-| before: 20 /nodes | 90 | 170 | 80 | 120 | 222 |
-| before: 20 /tenants/acme | 60 | 90 | 80 | 50 | 152 |
-| before: 20 /tenants/acme/keys | 60 | 80 | 30 | 30 | 124 |
-| before: 20 /tenants/acme/timeline | 90 | 20 | 30 | 40 | 82 |
-| before: 20 /certificates?tenant=acme | 40 | 90 | 10 | 30 | 120 |
-| before: 20 /certificates | 80 | 70 | 40 | 40 | 120 |
-| before: 20 /audit/newest?tenant=acme | 210 | 190 | 40 | 550 | 748 |
-| before: 20 /metrics | 90 | 160 | 30 | 310 | 467 |
-| before: status | 10 | 30 | 10 | 70 | 94 |
-| tenant list | 40 | 30 | 10 | 60 | 108 |
-| tenant usage, N tenants | 22560 | 2620 | 50 | 24230 | 14867 |
-| tenant usage --since |  | 5530 | 50 | 35850 | 22410 |
-| key list, N tenants | 20 | 70 | 40 | 150 | 887 |
-| reprotect --all --dry-run | 4270 | 3920 | 40 | 27520 | 25380 |
-| reprotect --all | 28970 | 30000 | 370 | 817410 | 297548 |
-| after: 20 /status | 40 | 150 | 20 | 590 | 805 |
-| after: 20 /tenants | 160 | 120 | 20 | 630 | 808 |
-| after: 20 /nodes | 110 | 80 | 60 | 140 | 222 |
-| after: 20 /tenants/acme | 60 | 40 | 20 | 20 | 89 |
-| after: 20 /tenants/acme/keys | 40 | 10 | 30 | 60 | 122 |
-| after: 20 /tenants/acme/timeline | 70 | 50 | 10 | 40 | 72 |
-| after: 20 /certificates?tenant=acme | 80 | 60 | 70 | 40 | 157 |
-| after: 20 /certificates | 140 | 80 | 20 | 590 | 798 |
-| after: 20 /audit/newest?tenant=acme | 270 | 150 | 40 | 1180 | 1543 |
-| after: 20 /metrics | 70 | 100 | 30 | 1240 | 1060 |
-| after: status | 50 | 30 | 20 | 50 | 121 |
-| pki attest, N certificates | 3490 | 2710 | 30 | 29880 | 23287 |
-| access-key at-risk |  | 110 | 120 | 140 | 781 |
-| access-key rotate --all |  | 430 | 30 | 8490 | 4610 |
-| access-key successors --all |  | 110 | 40 | 680 | 584 |
-| access-key overlaps |  | 20 | 20 | 100 | 145 |
-| tenant suspend, N by name |  | 140 | 60 | 850 | 616 |
-| tenant resume --all |  | 150 | 60 | 880 | 649 |
-| tenant max-retention |  | 90 | 60 | 310 | 224 |
-| key rekey --all |  | 24630 | 230 | Stopped by hand | |
-| key rekey --all --older-than |  | 190 | 50 | 30960 | 16923 |
-| nothing, for 3 s, with that order | 420 | 420 | 320 | 7100 | 3019 |
-| incident open, a storage node |  | 710 | 430 | 47150 | 19776 |
-| incident show |  | 270 | 10 | 1490 | 417 |
+| tenant create, N | 1450 / 3460 / 4150 | 1300 / 2510 / 3070 | 90 | 6660 | 3941 |
+| a bucket and two objects each | 11910 / 20600 / 10510 | 10980 / 17250 / 10250 | 50 | 71400 | 37500 |
+| nothing, for 3 s | 470 / 520 / 440 | 450 / 590 / 480 | 430 | 440 | 3018 |
+| before: 20 /status | 140 / 60 / 40 | 150 / 90 / 70 | 40 | 300 | 530 |
+| before: 20 /tenants | 160 / 60 / 80 | 110 / 120 / 40 | 40 | 370 | 535 |
+| before: 20 /nodes | 90 / 70 / 100 | 170 / 110 / 70 | 80 | 120 | 222 |
+| before: 20 /tenants/acme | 60 / 60 / 40 | 90 / 100 / 50 | 80 | 50 | 152 |
+| before: 20 /tenants/acme/keys | 60 / 60 / 40 | 80 / 50 / 10 | 30 | 30 | 124 |
+| before: 20 /tenants/acme/timeline | 90 / 50 / 0 | 20 / 50 / 30 | 30 | 40 | 82 |
+| before: 20 /certificates?tenant=acme | 40 / 30 / 10 | 90 / 50 / 30 | 10 | 30 | 120 |
+| before: 20 /certificates | 80 / 40 / 30 | 70 / 50 / 20 | 40 | 40 | 120 |
+| before: 20 /audit/newest?tenant=acme | 210 / 150 / 80 | 190 / 170 / 130 | 40 | 550 | 748 |
+| before: 20 /metrics | 90 / 60 / 40 | 160 / 80 / 70 | 30 | 310 | 467 |
+| before: status | 10 / 20 / 0 | 30 / 40 / 20 | 10 | 70 | 94 |
+| tenant list | 40 / 30 / 30 | 30 / 30 / 40 | 10 | 60 | 108 |
+| tenant usage, N tenants | 22560 / 30450 / 18290 | 2620 / 3690 / 2530 | 50 | 24230 | 14867 |
+| tenant usage --since |  | 5530 / 6530 / 4130 | 50 | 35850 | 22410 |
+| key list, N tenants | 20 / 60 / 30 | 70 / 30 / 50 | 40 | 150 | 887 |
+| reprotect --all --dry-run | 4270 / 4330 / 3690 | 3920 / 3820 / 2870 | 40 | 27520 | 25380 |
+| reprotect --all | 28970 / 30670 / 25630 | 30000 / 28780 / 29040 | 370 | 817410 | 297548 |
+| after: 20 /status | 40 / 90 / 60 | 150 / 130 / 90 | 20 | 590 | 805 |
+| after: 20 /tenants | 160 / 160 / 90 | 120 / 100 / 70 | 20 | 630 | 808 |
+| after: 20 /nodes | 110 / 140 / 50 | 80 / 60 / 80 | 60 | 140 | 222 |
+| after: 20 /tenants/acme | 60 / 60 / 30 | 40 / 30 / 20 | 20 | 20 | 89 |
+| after: 20 /tenants/acme/keys | 40 / 80 / 50 | 10 / 90 / 40 | 30 | 60 | 122 |
+| after: 20 /tenants/acme/timeline | 70 / 120 / 80 | 50 / 40 / 60 | 10 | 40 | 72 |
+| after: 20 /certificates?tenant=acme | 80 / 100 / 30 | 60 / 40 / 30 | 70 | 40 | 157 |
+| after: 20 /certificates | 140 / 140 / 100 | 80 / 90 / 70 | 20 | 590 | 798 |
+| after: 20 /audit/newest?tenant=acme | 270 / 230 / 140 | 150 / 200 / 190 | 40 | 1180 | 1543 |
+| after: 20 /metrics | 70 / 110 / 40 | 100 / 90 / 130 | 30 | 1240 | 1060 |
+| after: status | 50 / 40 / 20 | 30 / 50 / 0 | 20 | 50 | 121 |
+| pki attest, N certificates | 3490 / 3090 / 2310 | 2710 / 3430 / 2670 | 30 | 29880 | 23287 |
+| access-key at-risk |  | 110 / 120 / 160 | 120 | 140 | 781 |
+| access-key rotate --all |  | 430 / 460 / 420 | 30 | 8490 | 4610 |
+| access-key successors --all |  | 110 / 110 / 140 | 40 | 680 | 584 |
+| access-key overlaps |  | 20 / 40 / 30 | 20 | 100 | 145 |
+| tenant suspend, N by name |  | 140 / 130 / 120 | 60 | 850 | 616 |
+| tenant resume --all |  | 150 / 200 / 150 | 60 | 880 | 649 |
+| tenant max-retention |  | 90 / 100 / 90 | 60 | 310 | 224 |
+| key rekey --all |  | 24630 / 27470 / 22960 | 230 | Stopped by hand | |
+| key rekey --all --older-than |  | 190 / 190 / 130 | 50 | 30960 | 16923 |
+| nothing, for 3 s, with that order | 420 / 360 / 390 | 420 / 430 / 460 | 320 | 7100 | 3019 |
+| incident open, a storage node |  | 710 / 1100 / 1720 | 430 | 47150 | 19776 |
+| incident show |  | 270 / 380 / 70 | 10 | 1490 | 417 |
 
-`tenant usage`, the dry run and `pki attest` cost 3 to 5 ms a tenant, at 8,000 as at 3,000. So does `tenant usage --since`, for tenants that were active in an open hour.
+`tenant usage`, the dry run and `pki attest` cost 2 to 4 ms a tenant, at 8,000 as at 1,000. `tenant usage --since` costs about 5 for each that was active in an open hour.
+`access-key rotate --all` took 0.4 ms a tenant at 1,000, 0.6 at 3,000 and 1.1 at 8,000. That was not looked into.
 
 ## Objects, clients, forms and the PROXY protocol
 
 This is `MANY=300 NODES=9 bench/commands sizes clients stored forms proxy`. A row of sizes moves 30 MB, one request at a time, or one object of 300 MB. 3+3 codes chunks from 262,144 bytes on, and 4+2 from 131,072.
 
 - With copies, no row is slower than 0.3.0's beyond the spread of the turns, and there is no cliff at either threshold.
-- A coded GET takes the nodes up to twice the CPU of one from copies, since it asks four or five nodes instead of one. A coded PUT takes up to a fifth more.
+- By the medians, a coded GET takes the nodes up to 2.5 times the CPU of one from copies. It asks four or five nodes instead of one. A coded PUT takes up to a third more. Neither was profiled.
 - A range of 4 kB costs as much as its whole chunk, under every code and in 0.3.0 too.
 - A form costs what a PUT does, even if its lines look like boundaries. A PROXY header costs nothing that shows. In the last turn, both small PUTs and small forms took four times as long in all three clusters at once.
 
@@ -192,6 +195,19 @@ This is `MANY=300 NODES=9 bench/commands sizes clients stored forms proxy`. A ro
 | copy, 300000007 bytes | 9397 / 6038 / 11743 | 5722 / 5795 / 8771 | 5724 / 8259 / 6406 | 14053 / 10091 / 6446 |
 | GET 4 kB of each copy, 300000007 bytes | 486 / 51 / 61 | 103 / 57 / 84 | 86 / 66 / 140 | 104 / 99 / 140 |
 
+## Imports and migration
+
+This is one turn of `MANY=300 OBJECTS=50000 bench/commands imports`, so its first rows copy 5,000 objects of 1 KiB.
+
+| ms | 0.3.0: elapsed | The nodes' CPU | After the fix: elapsed | The nodes' CPU |
+|---|---|---|---|---|
+| import, M/10 objects | 17481 | 17020 | 6046 | 9150 |
+| import, nothing new | 14043 | 9590 | 8581 | 5540 |
+| import --verify | 8777 | 8150 | 11199 | 6670 |
+| import, N versions of one key | 8056 | 3370 | 5856 | 3090 |
+| import, one object of N/10 MB | 537 | 450 | 655 | 470 |
+| import, N buckets | 7637 | 9240 | 10850 | 8200 |
+
 `migrate` took 0.05, 0.24 and 0.13 s for the tests' clusters of formats 3, 4 and 5. It rewrites no segment or catalog, so no larger input was tried.
 
-Not timed: the page's drawing in a browser, HAProxy itself, `incident open` for a key node or a backup, and an import of many tiny objects, which [an earlier run](timing-new-commands.md) has.
+Not timed: the page's drawing in a browser, HAProxy itself, and `incident open` for a key node or a backup.
