@@ -14,7 +14,7 @@ import pytest
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 # A node sees a shift within a second, and the others hear of it with their next leases.
 SPREADS_S = 5
@@ -152,6 +152,22 @@ def test_a_start_under_a_slow_clock_hides_no_gap_of_a_crash(lab: Lab) -> None:
     expect(marks(lab)[0] is not False, "a version that was read is marked as unread")
 
 
+@pytest.mark.parametrize(
+    "ahead_s", [600, pytest.param(25, marks=open_bug("step-back-hides-reads"))]
+)
+def test_a_read_counts_though_every_clock_was_ahead_at_the_revocation(
+    lab: Lab, ahead_s: int
+) -> None:
+    bucket, clock = found_with_clock(lab, [*STORAGE, *VOTERS])
+    shift(clock, ahead_s)
+    lab.order("reprotect", "acme", "--yes")
+    shift(clock, 0)
+
+    bucket.must("GET", "scan-0")
+
+    expect(marks(lab)[0] is not False, "a version that was read is marked as unread")
+
+
 def found_with_voters_clock(lab: Lab) -> tuple[Bucket, WallClock]:
     clock = WallClock(lab)
     lab.plan()
@@ -235,3 +251,12 @@ def test_an_answer_has_the_right_date_once_a_fast_clock_is_corrected(lab: Lab) -
     clock.shift(0)
 
     expect(within(20, lambda: dates_are(ahead=False)), "its answers are dated in the future")
+
+
+def test_an_overlap_ends_on_time_though_every_clock_was_ahead_as_it_began(lab: Lab) -> None:
+    bucket, clock = found_with_clock(lab, [*STORAGE, *VOTERS])
+    shift(clock, 600)
+    lab.order("access-key", "rotate", "acme", "--overlap", "10s")
+    shift(clock, 0)
+
+    expect(within(60, lambda: bucket.send("HEAD").status == 403), "the old key still works")

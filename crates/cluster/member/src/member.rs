@@ -339,6 +339,11 @@ impl Member {
         Timestamp::now().max(self.least_time_for(credential).unwrap_or_default())
     }
 
+    pub fn has_access_key_ended(&self, view: &ClusterView, id: &str) -> bool {
+        let clocks = || (self.expiry_clock(&Credential::access_key(id)), self.steady_clock());
+        view.has_access_key_ended(id, clocks)
+    }
+
     /// The least time, less what may be an error of the clocks at the founding.
     pub fn least_time_for(&self, credential: &Credential) -> Option<Timestamp> {
         let lead = self.view().credential_leads.get(credential).copied().unwrap_or_default();

@@ -7,8 +7,10 @@
 
 use std::time::Duration;
 
-use keyfall_types::Timestamp;
+use keyfall_types::{JobId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use super::{ClusterView, Tenant};
 
 /// A smaller change of the lead may be only the delay of a message.
 const LEAST_STEP: Duration = Duration::from_secs(1);
@@ -34,9 +36,10 @@ pub struct ClockHistory {
     laps: Vec<Lap>,
     /// All steps ahead that have not been undone, as one that ends where the last did.
     advance: Option<ClockStep>,
-    /// The latest steps back, oldest first.
+    /// The latest steps back, oldest first. Each has the newest job that had a list of exposed
+    /// objects by then, since a date that comes twice does not tell which came first.
     #[serde(default, with = "keyfall_types::since_v7")]
-    setbacks: Vec<ClockStep>,
+    setbacks: Vec<(ClockStep, JobId)>,
 }
 
 /// Most storage nodes' clocks went from one time to another at once.
@@ -127,15 +130,23 @@ impl ClockHistory {
         self.advance = ClockStep::between(from.minus(earlier), to).filter(|it| it.from < it.to);
     }
 
-    pub fn note_setback(&mut self, step: ClockStep) {
-        self.setbacks.extend(Some(step).filter(|it| it.to < it.from));
+    pub fn note_setback(&mut self, step: ClockStep, last_job: JobId) {
+        self.setbacks.extend((step.to < step.from).then_some((step, last_job)));
         self.setbacks.drain(..self.setbacks.len().saturating_sub(MOST_SETBACKS));
+    }
+
+    /// A restored control learns of the steps back that came after its backup.
+    pub fn take_setbacks(&mut self, later: &Self) {
+        let own = std::mem::replace(&mut self.setbacks, later.setbacks.clone());
+        for (step, last_job) in own.into_iter().filter(|it| !later.setbacks.contains(it)) {
+            self.note_setback(step, last_job);
+        }
     }
 
     /// Where a gap between these dates must begin. If the clocks went back meanwhile, the records
     /// that it lacks may have earlier ones.
     pub fn start_of_gap(&self, from: Timestamp, to: Timestamp) -> Timestamp {
-        self.setbacks.iter().fold(from, |date, step| {
+        self.setbacks.iter().fold(from, |date, (step, _)| {
             let is_near = date <= step.from && step.from.minus(GAP_REACH) <= to;
             if is_near { date.min(step.to.minus(LEAST_CORRECTION)) } else { date }
         })
@@ -143,7 +154,7 @@ impl ClockHistory {
 
     /// A gap after a batch that is later than this begins after `date`.
     pub fn last_batch_of_gap_by(&self, date: Timestamp) -> Timestamp {
-        let undo = |date: Timestamp, step: &ClockStep| {
+        let undo = |date: Timestamp, (step, _): &(ClockStep, JobId)| {
             if step.to.minus(LEAST_CORRECTION) <= date { date.max(step.from) } else { date }
         };
         self.setbacks.iter().rev().fold(date, undo).plus(LEAST_CORRECTION)
@@ -151,9 +162,17 @@ impl ClockHistory {
 
     /// The earliest date that the nodes may have given to what happened at the true `time`.
     /// A step ahead may have been a correction, and all dates before it were then behind.
-    pub fn earliest_date_of(&self, time: Timestamp) -> Timestamp {
+    fn earliest_date_of(&self, time: Timestamp) -> Timestamp {
         let later_step = self.advance.filter(|step| time <= step.to.plus(LAP_MARGIN));
         later_step.map_or(time, |step| time.minus(step.to.since(step.from) + LAP_MARGIN))
+    }
+
+    /// The earliest date that the nodes may have given to what followed `date`, which is of `job`.
+    fn earliest_date_after(&self, date: Timestamp, job: JobId) -> Timestamp {
+        self.setbacks.iter().fold(date, |date, (step, last_job)| {
+            let is_later = job <= *last_job && date <= step.from.plus(LEAST_CORRECTION);
+            if is_later { date.min(step.to.minus(LEAST_CORRECTION)) } else { date }
+        })
     }
 
     pub fn note_lead(&mut self, lead: Duration, least_time: Timestamp) {
@@ -168,6 +187,34 @@ impl ClockHistory {
             last.until.get_or_insert(least_time.minus(last.lead));
         }
         self.laps.push(lap);
+    }
+}
+
+impl ClusterView {
+    /// The earliest date that the cluster may have given to a read after `since`, which is the start
+    /// of one of the tenant's lists of exposed objects.
+    pub fn earliest_date_of_reads(&self, tenant: TenantId, since: Timestamp) -> Timestamp {
+        let tenant = &self.tenants[&tenant];
+        let incidents =
+            tenant.history.values().filter_map(|it| it.revoked.as_ref()?.incident.as_deref());
+        let dates =
+            incidents.filter(|it| it.leaked_at >= Some(since)).filter_map(|it| it.earliest_date());
+        let if_behind = self.clocks.earliest_date_of(dates.fold(since, Timestamp::min));
+        let job = tenant.oldest_list_since(since);
+        job.map_or(if_behind, |job| if_behind.min(self.clocks.earliest_date_after(since, job)))
+    }
+}
+
+impl Tenant {
+    /// The job of the oldest list that may start at `since`.
+    fn oldest_list_since(&self, since: Timestamp) -> Option<JobId> {
+        let newest = self.exposure.as_ref()?;
+        let of_newest =
+            self.history.values().filter(|it| it.job.is_none_or(|job| job >= newest.job));
+        let is_newest = of_newest.filter_map(|it| it.revoked.as_ref()).any(|act| {
+            act.time == since || act.incident.as_ref().is_some_and(|it| it.leaked_at == Some(since))
+        });
+        Some(if is_newest { newest.job } else { newest.oldest_kept() })
     }
 }
 

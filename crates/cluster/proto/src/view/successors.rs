@@ -15,6 +15,8 @@ pub struct Succession {
     pub began_at: Timestamp,
     /// The end of the overlap.
     pub ends_at: Timestamp,
+    /// The same on the steady clock, since the wall clocks may have been ahead. Either ends it.
+    pub steady_end: Timestamp,
     /// An admin lets the tenant's own responders fetch the successor's secret.
     pub is_for_tenant: bool,
 }
@@ -28,5 +30,17 @@ impl ClusterView {
     pub fn end_of_access_key(&self, id: &str) -> Option<Timestamp> {
         let expiry = self.access_keys.get(id)?.rights.expires_at();
         expiry.into_iter().chain(self.succession_of(id).map(|it| it.ends_at)).min()
+    }
+
+    /// `clocks` gives the date and the steady clock, and is called only for a key that has an end.
+    pub fn has_access_key_ended(
+        &self,
+        id: &str,
+        clocks: impl FnOnce() -> (Timestamp, Option<Timestamp>),
+    ) -> bool {
+        self.end_of_access_key(id).is_some_and(|end| {
+            let (now, steady) = clocks();
+            end <= now || self.succession_of(id).is_some_and(|it| Some(it.steady_end) <= steady)
+        })
     }
 }

@@ -86,23 +86,14 @@ pub async fn versions_read(
 ) -> Answer<ReadIds> {
     let tenant = live_tenant(&caller, name).await?;
     let since = search.since.unwrap_or_default();
-    search.since = Some(earliest_date_of(&caller.member()?.view(), tenant, since));
+    search.since = Some(caller.member()?.view().earliest_date_of_reads(tenant, since));
     let read = |record: AccessRecord| Some((record.time, record.version_read()?));
     let Page { items, gaps, next, .. } = page(&caller, tenant, search, DIGESTS, read).await?;
     let ids = items.iter().filter(|(time, _)| *time >= since).flat_map(|(_, id)| *id).collect();
-    // Such a read came before `since` or after it, as the clocks were right or behind.
+    // Such a read came before `since` or after it, as the clocks were right or wrong.
     let has_doubtful_read = items.iter().any(|(time, _)| *time < since);
     let has_gaps = has_doubtful_read || gaps.iter().any(|gap| !gap.only_refusals);
     Ok(Json(ReadIds { ids: Base64(ids), has_gaps, next }))
-}
-
-/// The earliest date that the cluster may have given to a read after `since`, by an operator's clock.
-fn earliest_date_of(view: &ClusterView, tenant: TenantId, since: Timestamp) -> Timestamp {
-    let history = view.tenants[&tenant].history.values();
-    let incidents = history.filter_map(|it| it.revoked.as_ref()?.incident.as_deref());
-    let dates =
-        incidents.filter(|it| it.leaked_at >= Some(since)).filter_map(|it| it.earliest_date());
-    view.clocks.earliest_date_of(dates.fold(since, Timestamp::min))
 }
 
 async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError> {

@@ -12,7 +12,7 @@ use keyfall_proto::operator::{
     ListAccessKeys, ListTenants, RevokeAccessKey, TenantChange, TenantStatus, TenantSummary,
 };
 use keyfall_proto::quota::{GetUsage, Quota, TenantUsage};
-use keyfall_proto::view::{AccessKey, Credential, Rights};
+use keyfall_proto::view::{AccessKey, Rights};
 use keyfall_types::Timestamp;
 
 use super::bodies::{
@@ -105,9 +105,8 @@ pub async fn access_keys_at_risk(caller: Caller) -> Answer<Vec<AccessKeyAtRisk>>
     let view = member.view_showing_or_current(|_| false).await;
     let view = view.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
     let is_listed = |(id, key): &(&String, &AccessKey)| {
-        let has_come = |end| end <= member.expiry_clock(&Credential::access_key(id));
         caller.grant.tenant.is_none_or(|own| own == key.tenant)
-            && !view.end_of_access_key(id).is_some_and(has_come)
+            && !member.has_access_key_ended(&view, id)
     };
     let describe = |(id, key): (&String, &AccessKey)| AccessKeyAtRisk {
         tenant: view.tenants[&key.tenant].name.clone(),

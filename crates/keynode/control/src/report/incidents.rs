@@ -308,7 +308,9 @@ impl Reporter {
                 .into_values()
                 .flatten(),
         );
-        let ends = at_risk.iter().map(|id| Some(self.state.view.succession_of(id)?.ends_at));
+        let (view, clock) = (&self.state.view, &self.state.clock);
+        let ends =
+            at_risk.iter().map(|id| Some(clock.end_of_overlap(view, view.succession_of(id)?)));
         match ends.collect::<Option<Vec<_>>>().map(|ends| ends.into_iter().max()) {
             Some(None) => replacing_credential_key(),
             Some(Some(end)) => (

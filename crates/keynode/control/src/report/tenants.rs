@@ -61,7 +61,10 @@ pub fn access_keys(state: &State, id: TenantId) -> Vec<AccessKeyInfo> {
         last_used_at: state.access.last_use(access_key),
         uses_unknown_until: unknown_until(access_key, *created_at),
         successor: state.view.succession_of(access_key).and_then(|it| it.successor.clone()),
-        ends_at: state.view.succession_of(access_key).map(|it| it.ends_at),
+        ends_at: state
+            .view
+            .succession_of(access_key)
+            .map(|it| state.clock.end_of_overlap(&state.view, it)),
         created_at: *created_at,
         revision: state.view.revision,
     };
@@ -97,7 +100,7 @@ fn rotated_keys<Key>(
             replaces: old.clone(),
             access_key: pick(successor.cloned())?,
             label: terms.and_then(|terms| terms.label.clone()),
-            ends_at: it.ends_at,
+            ends_at: state.clock.end_of_overlap(&state.view, it),
             in_use: last_used_at > Some(it.began_at),
             last_used_at,
             revision: state.view.revision,

@@ -10,7 +10,7 @@ use keyfall_proto::access_log::TOLERATED_LEAD;
 use keyfall_proto::grant::Grant;
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::{
-    Act, ClockHistory, ClockStep, ClusterView, Credential, changes, one_of_each_node,
+    Act, ClockHistory, ClockStep, ClusterView, Credential, Succession, changes, one_of_each_node,
 };
 use keyfall_types::{FormatVersion, Timestamp};
 
@@ -110,8 +110,16 @@ impl Clock {
     pub fn has_access_key_expired(&self, view: &ClusterView, id: &str, now: Timestamp) -> bool {
         let lead = view.credential_leads.get(&Credential::access_key(id)).copied();
         let least_time = self.least_time(view).unwrap_or_default().minus(lead.unwrap_or_default());
-        let end = view.end_of_access_key(id);
-        end.is_some_and(|end| end <= now.max(least_time))
+        view.has_access_key_ended(id, || (now.max(least_time), Some(self.steady_now())))
+    }
+
+    /// The date to show for the end of an overlap. The steady clock comes first if the wall clocks
+    /// were ahead as it began.
+    pub fn end_of_overlap(&self, view: &ClusterView, succession: &Succession) -> Timestamp {
+        let now = self.latest_now(view);
+        let end = now.plus(succession.steady_end.since(self.steady_now()));
+        // The clocks never agree exactly, and the date that was first shown should stay.
+        if succession.ends_at.since(end) > LAG_PRECISION * 5 { end } else { succession.ends_at }
     }
 
     fn comparable_least_time(&self, view: &ClusterView) -> Option<Timestamp> {
@@ -226,7 +234,9 @@ impl Clock {
 pub(super) fn note_clock_step(view: &mut ClusterView, step: ClockStep) {
     view.clocks.note_step(step);
     if view.format >= FormatVersion::V7 {
-        view.clocks.note_setback(step);
+        let jobs = view.tenants.values().filter_map(|it| Some(it.exposure.as_ref()?.job));
+        let last_job = jobs.max().unwrap_or_default();
+        view.clocks.note_setback(step, last_job);
     }
 }
 
@@ -235,6 +245,12 @@ pub(super) fn note_clock_step(view: &mut ClusterView, step: ClockStep) {
 pub(super) fn take_lead_of_rules(view: &mut ClusterView, later: &ClusterView) {
     if view.format >= FormatVersion::V6 {
         raise_lead_of_rules(view, lead_of_rules(later));
+    }
+}
+
+pub(super) fn take_setbacks(view: &mut ClusterView, later: &ClusterView) {
+    if view.format >= FormatVersion::V7 {
+        view.clocks.take_setbacks(&later.clocks);
     }
 }
 

@@ -287,7 +287,7 @@ impl State {
             Command::Keys(command) => return self.key_command(command),
             Command::Recall(piece) => self.recall_from(piece)?,
             Command::ShowRevision(revision) => self.recall_if_forgotten(revision),
-            Command::KeysUsed(ids) => self.access.note_key_uses(&self.view, &self.clock, ids),
+            Command::KeysUsed(ids) => self.access.note_key_uses(&mut self.view, &self.clock, ids),
             Command::Samples(samples) => self.timelines.add_samples(&self.jobs, samples),
             Command::Notices(notices) => notices.into_iter().for_each(|it| self.take_notice(it)),
             Command::Refuse((order, why)) => self.orders.log_refusal(&self.view, order, why)?,

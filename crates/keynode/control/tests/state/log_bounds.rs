@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use keyfall_control::report;
 use keyfall_control::state::{Command, Gap, KeyOrder, NewTenant, Without};
+use keyfall_member::Memory;
 use keyfall_proto::access_log::{GatewayLife, access_key_prefix};
+use keyfall_proto::catalog::Span;
 use keyfall_proto::lease::StopCleanly;
 use keyfall_proto::operator::NodeChange;
 use keyfall_proto::standing::Standing;
-use keyfall_proto::view::{ClockStep, Membership};
+use keyfall_proto::view::{ClockStep, LEAST_CORRECTION, Membership};
 use keyfall_types::{KeyVersion, NodeId, Revision, TenantId, Timestamp};
 
-use crate::world::{TENANT, World, order};
+use crate::world::{KEY_NODES, TENANT, World, finding, order};
 
 const HOUR: Duration = Duration::from_hours(1);
 
@@ -228,4 +230,50 @@ fn a_gap_that_begins_as_the_clocks_go_back_covers_their_earlier_dates() {
     assert_eq!(starts, [4990, 5500, 5070, 5070, 5710].map(at));
     let batches = [5060, 5070, 5800].map(|it| world.state.view.clocks.last_batch_of_gap_by(at(it)));
     assert_eq!(batches, [5090, 5730, 5830].map(at));
+}
+
+/// The clocks go back by a day. Returns the earliest date that a read may get from now on.
+fn correct_clocks(world: &mut World) -> Timestamp {
+    let step = ClockStep::between(world.now, world.now.minus(HOUR * 24)).unwrap();
+    world.now = world.now.minus(HOUR * 24);
+    world.apply(Command::ClockStep(step)).unwrap();
+    world.now.minus(LEAST_CORRECTION)
+}
+
+fn revoked_under_fast_clocks() -> (World, Timestamp) {
+    let mut world = World::new(3);
+    world.pass(HOUR * 48);
+    world.reprotect();
+    let since = world.state.keys.exposed_since(TENANT);
+    world.pass(HOUR);
+    (world, since)
+}
+
+#[test]
+fn a_step_back_widens_the_search_for_reads_only_of_lists_from_before_it() {
+    let (mut world, first) = revoked_under_fast_clocks();
+    let earliest = |world: &World, since| world.state.view.earliest_date_of_reads(TENANT, since);
+    assert_eq!(earliest(&world, first), first);
+    let corrected = correct_clocks(&mut world);
+    assert_eq!(earliest(&world, first), corrected);
+    world.report_keys(&KEY_NODES);
+    world.report_clean(&world.live_storage());
+    let mut found = finding(world.survey(), Span::everything());
+    found.counts.exposed_versions = Some(1);
+    world.apply(Command::Findings(vec![found])).unwrap();
+    world.pass(HOUR);
+    world.revoke();
+    let second = world.state.keys.exposed_since(TENANT);
+    assert_eq!([first, second].map(|since| earliest(&world, since)), [corrected, world.now]);
+}
+
+#[test]
+fn a_restore_keeps_a_step_back_that_came_after_the_backup() {
+    let (mut world, since) = revoked_under_fast_clocks();
+    let backup = world.state.clone();
+    let corrected = correct_clocks(&mut world);
+    let last = world.state.view.clone();
+    world.lose_control_at(&backup, world.now);
+    (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+    assert_eq!(world.state.view.earliest_date_of_reads(TENANT, since), corrected);
 }

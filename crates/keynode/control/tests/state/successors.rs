@@ -99,3 +99,35 @@ fn an_imports_key_ends_with_the_others_and_gets_no_successor() {
     assert_eq!(keys_after(&mut world, HOUR / 2), ["IMPORT", "KEY", "KEY+"]);
     assert_eq!(keys_after(&mut world, HOUR), ["KEY+"]);
 }
+
+/// The clocks are a day ahead during a rotation with an overlap of two hours, and then right.
+fn rotated_under_fast_clocks() -> World {
+    let mut world = World::new(3);
+    let right = world.now;
+    world.now = right.plus(HOUR * 24);
+    rotate(&mut world, HOUR * 2).unwrap();
+    world.now = right;
+    world
+}
+
+#[test]
+fn clocks_that_were_ahead_lengthen_no_overlap() {
+    let mut world = rotated_under_fast_clocks();
+    world.pass(HOUR);
+    assert_eq!(keys_after(&mut world, Duration::ZERO), ["KEY", "KEY+"]);
+    let ends = overlaps(&world.state, TENANT, world.now).map(|it| it.ends_at);
+    assert_eq!(Vec::from_iter(ends), [world.now.plus(HOUR)]);
+    rotate(&mut world, HOUR * 48).unwrap();
+    world.pass(HOUR);
+    assert_eq!(keys_after(&mut world, Duration::ZERO), ["KEY+", "KEY++"]);
+}
+
+#[test]
+fn clocks_that_were_ahead_hide_no_use_in_an_overlap() {
+    let mut world = rotated_under_fast_clocks();
+    let is_in_use = |world: &World| overlaps(&world.state, TENANT, world.now).any(|it| it.in_use);
+    assert!(!is_in_use(&world));
+    world.pass(HOUR);
+    world.apply(Command::KeysUsed(vec!["KEY".into()])).unwrap();
+    assert!(is_in_use(&world));
+}

@@ -2,7 +2,6 @@
 
 use http::Method;
 use keyfall_proto::view::{Action, Credential, Resource};
-use keyfall_types::Timestamp;
 use s3s::path::S3Path;
 use s3s::{S3Result, s3_error};
 
@@ -75,11 +74,15 @@ impl Caller {
     }
 
     pub(super) fn check_expiry(&self) -> S3Result {
-        let now = || self.backend.member.expiry_clock(&Credential::access_key(&self.access_key.0));
-        let has_come = |end: &Timestamp| *end <= now();
-        match self.backend.member.view().end_of_access_key(&self.access_key.0).filter(has_come) {
-            Some(end) => Err(s3_error!(AccessDenied, "This access key expired at {end}.")),
-            None => Ok(()),
+        let (member, id) = (&self.backend.member, &self.access_key.0);
+        let view = member.view();
+        if !member.has_access_key_ended(&view, id) {
+            return Ok(());
         }
+        let now = member.expiry_clock(&Credential::access_key(id));
+        Err(match view.end_of_access_key(id).filter(|end| *end <= now) {
+            Some(end) => s3_error!(AccessDenied, "This access key expired at {end}."),
+            None => s3_error!(AccessDenied, "This access key expired at the end of its overlap."),
+        })
     }
 }

@@ -74,11 +74,12 @@ impl Access {
 
     pub(in crate::state) fn note_key_uses(
         &mut self,
-        view: &ClusterView,
+        view: &mut ClusterView,
         clock: &Clock,
         mut ids: Vec<String>,
     ) {
         ids.retain(|id| view.access_keys.contains_key(id));
+        ids.iter().for_each(|id| super::successors::note_use_in_overlap(view, id, clock.now()));
         self.key_uses.extend(ids.into_iter().map(|id| (id, clock.now())));
     }
 

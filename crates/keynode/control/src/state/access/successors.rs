@@ -94,6 +94,7 @@ impl Access {
         let Rotation { order, overlap, is_for_tenant, successors, .. } = rotation;
         // The gateways judge the end, and the leader's clock may be wrong.
         let ends_at = cx.clock.gateways_time(cx.view).unwrap_or(cx.clock.now()).plus(*overlap);
+        let steady_end = cx.clock.steady_now().plus(*overlap);
         let mut successions = cx.view.tenants[&tenant].successions.clone();
         successions.retain(|old, _| cx.view.access_keys.contains_key(old));
         for old in Vec::from_iter(self.access_keys_to_replace(cx.view, cx.clock, tenant).cloned()) {
@@ -108,17 +109,27 @@ impl Access {
             {
                 earlier.successor.clone_from(&successor);
             }
-            let ends_at = successions.get(&old).map_or(ends_at, |it| it.ends_at);
+            let (ends_at, steady_end) = successions
+                .get(&old)
+                .map_or((ends_at, steady_end), |it| (it.ends_at, it.steady_end));
             successions.insert(
                 old,
-                Succession { successor, began_at: cx.clock.now(), ends_at, is_for_tenant: false },
+                Succession {
+                    successor,
+                    began_at: cx.clock.now(),
+                    ends_at,
+                    steady_end,
+                    is_for_tenant: false,
+                },
             );
         }
         for (old, it) in &mut successions {
             (it.ends_at, it.is_for_tenant) = (it.ends_at.min(ends_at), *is_for_tenant);
+            it.steady_end = it.steady_end.min(steady_end);
             let whose = if *is_for_tenant { "; the tenant may fetch it" } else { "" };
             let new = it.successor.as_deref().unwrap_or("none");
-            let detail = format!("{old} ends at {}; successor {new}{whose}", it.ends_at);
+            let end = cx.clock.end_of_overlap(cx.view, it);
+            let detail = format!("{old} ends at {end}; successor {new}{whose}");
             cx.audit(&order.actor, "rotate-access-key", About::Tenant(tenant), detail);
             if overlap.is_zero() {
                 _ = self.revoke_access_key(cx, order, tenant, old);
@@ -151,6 +162,15 @@ impl Access {
             now.since(*at).max(at.since(now)) >= view.note_use_every(id)
                 || view.succession_of(id).is_some_and(|it| *at <= it.began_at)
         })
+    }
+}
+
+/// A use must count as one in the overlap, though the clocks have gone back since that began.
+pub(super) fn note_use_in_overlap(view: &mut ClusterView, id: &str, now: Timestamp) {
+    if view.succession_of(id).is_some_and(|it| it.began_at > now) {
+        let successions = &mut view.tenant_mut(view.access_keys[id].tenant).successions;
+        let began_at = now.minus(Duration::from_millis(1));
+        successions.entry(id.into()).and_modify(|it| it.began_at = began_at);
     }
 }
 
