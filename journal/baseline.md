@@ -140,3 +140,21 @@ The method of the runs against 3425362, on another such machine. No run had an e
 | Idle job on 4 GB, s | 8.9 / 8.4 / 9.6 | 7.9 / 9.0 / 8.3 | 7% better |
 | Its CPU, s | 26.2 / 25.9 / 25.6 | 21.6 / 26.1 / 22.9 | 12% better |
 | Waiting for the host, s | 0.3 / 0.7 / 1.2 | 0.5 / 0.5 / 4.9 | |
+
+## Against 3863acdf, shortly before 0.4.0
+
+`bench/everyday`, by turns, with thin LTO and 16 codegen units for both. Each build sent its own load. No request failed, and no answer was wrong.
+
+| Three runs each, in order | Baseline | 3863acdf | Medians |
+|---|---|---|---|
+| Fixed rate: p99, ms | 82 / 5.9 / 6.3 | 7.2 / 10.2 / 9.0 | 43% worse, inside the baseline's range |
+| Its CPU, us | 1,394 / 1,318 / 1,464 | 1,073 / 1,263 / 1,314 | **9% better** |
+| GET 4 KiB, a second | 48,395 / 51,300 / 40,178 | 45,733 / 35,708 / 37,131 | **23% worse** |
+| PUT 4 KiB | 9,395 / 9,546 / 7,794 | 12,353 / 9,253 / 8,843 | 2% worse |
+| Mixed sizes | 7,819 / 7,395 / 7,770 | 8,981 / 7,823 / 8,988 | **16% better** |
+| Revoke, ms | 53 / 65 / 51 | 63 / 91 / 64 | 21% worse |
+| The job on 9 GB, s | 22.9 / 39.6 / 88.2 | 19.8 / 29.5 / 18.8 | Half as long |
+| Worst read p99 during it, ms | 54 / 62 / 102 | 12 / 70 / 40 | 36% better |
+| Worst write p99 | 115 / 143 / 270 | 66 / 106 / 66 | 54% better |
+
+The baseline's jobs varied fourfold, probably with the disk, so their ratio is rough. Small GETs are still as far behind the baseline as 0.2.0's were. The baseline keeps no access log and seals no names, and I did not measure how much of the gap those are.

@@ -50,3 +50,20 @@ But a GET takes 445 / 447 / 441 us against 393 / 387 / 395, and a PUT 1,991 / 2,
 ## What is left
 
 Control has the most code, 18 MB unoptimised before these changes, and much of it is maps and sorts for each of its types. Procedural macros are built at opt-level 3 in the debug profile, and hold up its first 30 s.
+
+## The archive of 0.4.0
+
+The training now includes a cluster with 3+3, since code that it never runs is compiled for size. I did not time shards with and without that.
+
+On 32 quiet cores, `deploy/release-archive` took 1,144 s at 67c0ffbf, and the default build 201 s. The two took turns. The [manual](../docs/performance.md#beside-minio-and-seaweedfs) has the rates.
+
+| CPU for a request, us | Default | Archive | Medians |
+|---|---|---|---|
+| `bench/side-by-side`: GET 4 KiB | 320 / 350 / 302 | 217 / 226 / 195 | 32% less |
+| PUT 4 KiB | 1,515 / 1,557 / 1,416 | 1,237 / 1,201 / 1,059 | 21% less |
+| GET 128 KiB | 739 / 788 / 739 | 620 / 636 / 559 | 16% less |
+| PUT 128 KiB | 2,547 / 2,870 / 2,719 | 2,346 / 2,362 / 2,098 | 14% less |
+| `bench/everyday`: the fixed rate | 1,120 / 1,351 / 1,185 | 1,053 / 797 / 867 | 27% less |
+| Mixed sizes | 1,088 / 1,193 / 1,018 | 1,006 / 880 / 1,151 | 8% less; the ranges overlap |
+
+The training's loads resemble these, so other work may gain less. PUTs of 128 KiB gain only 9% in rate, and two of their three runs had a worse p99, of 30 and 35 ms against 16 to 22.

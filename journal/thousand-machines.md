@@ -109,3 +109,27 @@ They did not. That run could not tell the code from this release's other changes
 - **The first run's collapse is not explained.** It alone had kills, its set was twice as slow before them, and I gave the machines back before I had looked at it. It took no metrics. Kills were not tried with copies.
 
 The two sets took 232 core-hours.
+
+## The same failure on one machine
+
+**Question.** Is the code to blame for the 19%? If so, it cannot be the default.
+
+45 nodes of one thread ran on one machine, each with a small share of a core, at 760 requests a second from a young bucket. A job began, and two nodes and control's leader were killed. The machine was overloaded by other work, so single runs are noisy.
+
+| Failed from the job's start | 3+3 | Copies | 0.3.0 |
+|---|---|---|---|
+| 0.067 of a core, with repeated revocations | 21%, 44% | 19% | 22% |
+| The same with no kills | 37% | | |
+| The same with the sweep capped at 1 MB/s | 18% | | |
+| 0.1 of a core, with repeated revocations | 0 | 0.4%, 0 | 1.0%, 0 |
+| The same with two evictions | 0, 0 | 0.3%, 0 | |
+| 0.1 of a core, on one shared volume, which made groups move | **8.2%** | 0.4% | 0 |
+
+At 0.067 of a core, 2 to 28% failed before the job too. Service recovered once the sweeps had ended.
+
+- **The busiest range's leader saturates.** In the two runs that were examined, it used all of its share, and the median node 62%. Relayed commits took 1 to 2.5 s, and chunks' writes 0.1. Requests waited at the gate, and got 503.
+- Control's limit on a congested cluster cuts only clients, and a new leader of control forgets it for 2 s. But capping the sweep did not cure the failures.
+- **Wrong guess:** that marks of limping cause it. The failing runs had at most 6, and one with 19 failed 0.3%.
+- 3+3 makes about 3.5 times as many comparisons. After evictions, its median latency was twice that of copies, in both pairs.
+
+**3+3 stays the default.** Such failures need neither the code nor the kills, and no run lost a chunk or read a wrong byte. That the 495 machines failed for this reason is likely, and not shown. Where nodes are this short of CPU and groups move, the code does cost more than copies.
