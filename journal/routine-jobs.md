@@ -19,6 +19,8 @@ A mark is only ever cleared, so a restore takes the later word whichever disk it
 
 We considered letting `reprotect` go on without `--again` while the open job is routine. Scripts depend on the exit code 3 for any open job, so only the advice differs.
 
+**Beside a theft, or failing backups.** A routine job is in no hurry, so it waits [for an incident's job](bugs/routine-certificate-during-an-incident.md), and [for a backup that fails](bugs/routine-job-ignores-failing-backups.md).
+
 **The deadline.** A sweep's least rate is the one that ends it at half its deadline. With the usual six hours, `key rekey --all` would have pushed clients aside as a leak does.
 
 **Standing orders.** Each tenant is due at its own point in the last tenth of the age, drawn from its id. So no key passes the age for the sake of spreading, and tenants that were made together part a little more in each round. At most four routine jobs sweep at once. A limit of one would let a single blocked tenant stop all others. Paused jobs do not count.

@@ -1176,7 +1176,7 @@ components:
         attached: { type: boolean, description: The order made no new version }
         tenant_id: { type: [integer, "null"], description: "The tenant also answers to `NAME (deleted ID)`, which no later tenant takes over" }
         routine: { type: boolean, description: The open job answers no leak }
-        needs_backup: { type: boolean, description: The sweep rewrites nothing until a backup by hand has the new key }
+        needs_backup: { type: boolean, description: The sweep rewrites nothing until an operator brings the new key into a backup }
     TenantSummary:
       type: object
       properties:

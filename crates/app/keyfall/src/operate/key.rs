@@ -282,7 +282,7 @@ pub(super) fn report_changes(
     let text = || changes.iter().map(line).collect::<Vec<_>>().join("\n");
     if changes.iter().any(|change| change.needs_backup) {
         eprintln!(
-            "[{}] All backups are made by hand, so nothing is rewritten until one has the new key. \
+            "[{}] No voter updates a backup, and nothing is rewritten until one has the new key. \
              Run `keyfall backup create`, or `keyfall sweep resume TENANT --without-backup`.",
             Blocker::BACKUP_NEEDED
         );

@@ -213,7 +213,7 @@ impl Service {
         let (order, rekey) = (Order::by(CLUSTER_ACTOR), KeyOrder::Rekey(()));
         self.commit_key_change(
             &order,
-            &state.keys.tenants_to_rekey(&state.view, &state.jobs, now),
+            &state.keys.tenants_to_rekey(&state.view, &state.jobs, &state.backups, now),
             &rekey,
         )
         .await?;

@@ -39,6 +39,14 @@ fn sorted(mut blockers: Vec<Blocker>) -> Vec<Blocker> {
     blockers
 }
 
+fn wait_for_incident(number: u64) -> Blocker {
+    let advice = format!(
+        "This routine job's old key counts as stolen. The job becomes a real one once the first step \
+         of incident {number} is done. See `keyfall incident show {number}`."
+    );
+    Blocker::new("incident-open", advice)
+}
+
 impl Reporter {
     pub fn destruction_blockers(&self, tenant: TenantId) -> Vec<Blocker> {
         let (young, rest): (Vec<_>, Vec<_>) = (self.state.destruction_gaps(tenant).into_iter())
@@ -128,6 +136,7 @@ impl Reporter {
                 return tenant.map(|tenant| self.unreported(node, tenant)).unwrap_or_default();
             }
             Gap::Unverified(survey) | Gap::InDoubt(_, survey) => return self.unverified(survey),
+            Gap::StolenInIncident(number) => return vec![wait_for_incident(number)],
             Gap::GroupsToMove(node) => return self.group_waits(node),
             Gap::RangesToMove(node) => return self.range_waits(node),
             Gap::Down(node) => return vec![self.node_down(node)],
@@ -246,17 +255,22 @@ impl Reporter {
 
     /// For a tenant whose sweep is held. Only a wait for a voter ends by itself.
     pub(super) fn backup_wait(&self, tenant: TenantId) -> Blocker {
-        if self.state.backups.backup_maker(&self.state.view) != Some(BackupMaker::Operator) {
+        let (backups, view) = (&self.state.backups, &self.state.view);
+        if !backups.is_operator_awaited(view, tenant) {
             let advice = "The sweep begins once a backup has the new key, or every backup fails.";
             return Blocker::new("sweeping", advice);
         }
-        let name = quoted(&self.state.view.tenants[&tenant].name);
+        let name = quoted(&view.tenants[&tenant].name);
+        let remedy = match backups.backup_maker(view) {
+            Some(_) => "Run `keyfall backup create` on a backup from `keyfall backup list`",
+            None => "No voter can update its backup; mend one, as `keyfall status` advises",
+        };
         Blocker::new(
             Blocker::BACKUP_NEEDED,
             format!(
-                "No backup has the new key of {name}, so the sweep waits. Run `keyfall backup create` \
-                 on a backup from `keyfall backup list`. To go on without one, run `keyfall sweep \
-                 resume {name} --without-backup`; losing every key node would then lose the data."
+                "No backup has the new key of {name}, so the sweep waits. {remedy}. To go on without \
+                 one, run `keyfall sweep resume {name} --without-backup`; losing every key node would \
+                 then lose the data."
             ),
         )
     }

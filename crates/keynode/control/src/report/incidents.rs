@@ -260,10 +260,7 @@ impl Reporter {
             let (tenant, name) = (&state.view.tenants[id], quoted(&state.view.tenants[id].name));
             if tenant.steering.paused {
                 Some(format!("The sweep of {name} is paused: run `keyfall sweep resume {name}`."))
-            } else if tenant.is_held_for_backup()
-                && state.backups.backup_maker(&state.view)
-                    == Some(crate::state::BackupMaker::Operator)
-            {
+            } else if state.backups.is_operator_awaited(&state.view, *id) {
                 Some("The sweeps wait for a backup of the new keys. Run `keyfall backup create`, never with a stolen \
                       backup key, or `keyfall sweep resume --all --without-backup`.".into())
             } else {

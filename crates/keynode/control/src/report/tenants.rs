@@ -16,7 +16,7 @@ use keyfall_types::{DiskId, JobId, NodeId, TenantId, Timestamp};
 use super::certificate::{name_to_ask_by, sum_totals};
 use super::job_time::MeanShare;
 use super::{Reporter, count};
-use crate::state::{BackupMaker, DiskReport, Stage, State, Without};
+use crate::state::{DiskReport, Stage, State, Without};
 
 type Reports = Vec<(DiskId, DiskReport)>;
 type Sweeps = Vec<(NodeId, Option<SweepProgress>)>;
@@ -120,8 +120,7 @@ pub fn key_change(state: &State, order: &Order, id: TenantId) -> KeyChange {
         attached: !state.keys.tenants()[&id].has_version_from(order),
         tenant_id: state.keys.lasting_name(&state.view, id).map(|_| id),
         routine: tenant.has_routine_job(),
-        needs_backup: tenant.is_held_for_backup()
-            && state.backups.backup_maker(&state.view) == Some(BackupMaker::Operator),
+        needs_backup: state.backups.is_operator_awaited(&state.view, id),
     }
 }
 
@@ -185,7 +184,7 @@ impl Reporter {
                 phase: phase(&self.state, *id),
                 active_version: tenant.shown_active(),
                 revoked_versions: tenant.revoked_versions().collect(),
-                suspended: tenant.is_suspended,
+                suspended: tenant.is_suspended && !tenant.is_emptied(),
                 paused: tenant.steering.paused,
                 bytes_left: left.get(id).map_or(0, |left| left.bytes),
                 certificate: newest_certificate(&self.state, *id),
@@ -236,9 +235,7 @@ impl Reporter {
         let revoked = keys(state, id).into_iter().filter(|key| key.state == KeyState::Revoked);
         let phase = phase(state, id);
         let never_ends = phase == Phase::Sweeping
-            && (tenant.steering.paused
-                || tenant.is_held_for_backup()
-                    && state.backups.backup_maker(&state.view) == Some(BackupMaker::Operator));
+            && (tenant.steering.paused || state.backups.is_operator_awaited(&state.view, id));
         // A new leader has yet to hear what the nodes have done.
         let lacks_nodes = nodes.iter().any(|node| node.unknown);
         let timeline =
@@ -257,7 +254,7 @@ impl Reporter {
             deadline: tenant.job.map(|job| job.deadline),
             routine: tenant.has_routine_job(),
             rekey_after_s: tenant.rekey_after.map(|age| age.as_secs()),
-            suspended: tenant.is_suspended,
+            suspended: tenant.is_suspended && !tenant.is_emptied(),
             max_retention_s: tenant.max_retention.map(|most| most.as_secs()),
             urgent: tenant.job.is_some_and(|job| job.time_allowed.is_some()),
             destroy_at: revoked.filter_map(|key| key.destroy_at).min(),

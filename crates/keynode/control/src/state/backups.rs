@@ -140,17 +140,43 @@ impl Backups {
         (is_by_hand && view.format >= FormatVersion::V7).then_some(BackupMaker::Operator)
     }
 
-    /// Lets each job go on whose key a backup has now. It also does so if the backup fails, or its
-    /// voter is down or sick.
+    /// Whether there are backups, and no voter that keeps one can update it.
+    pub(super) fn are_all_failing(&self, view: &ClusterView) -> bool {
+        view.format >= FormatVersion::V7
+            && self.by_place.values().any(BackupRecord::is_made)
+            && self.backup_maker(view).is_none()
+    }
+
+    /// Whether the tenant's sweep is held until an operator makes, mends or waives a backup.
+    pub fn is_operator_awaited(&self, view: &ClusterView, id: TenantId) -> bool {
+        let tenant = &view.tenants[&id];
+        tenant.is_held_for_backup()
+            && self
+                .backup_maker(view)
+                .map_or(tenant.has_routine_job(), |maker| maker == BackupMaker::Operator)
+    }
+
+    /// Lets the tenant's job go on if no backup is about to get its key. A routine job is in no
+    /// hurry, so it waits for as long as there is a backup to keep useful.
+    pub(super) fn end_wait_without_maker(&self, cx: &mut Context, id: TenantId) {
+        let waits = self.backup_maker(cx.view).is_some()
+            || cx.view.tenants[&id].has_routine_job() && self.are_all_failing(cx.view);
+        if !waits {
+            sweep_without_backup(cx, CLUSTER_ACTOR, id, "no voter can update its backup");
+        }
+    }
+
+    /// Lets each job go on whose key a backup has now. Unless the job is routine, it also does so
+    /// if the backup fails, or its voter is down or sick.
     pub(super) fn end_waits_for_backup(&mut self, cx: &mut Context, keys: &Keys) {
         let saved = self.by_place.values().map(|it| it.revision.max(it.without_lost_keys)).max();
-        let (saved, has_maker) = (saved.unwrap_or_default(), self.backup_maker(cx.view).is_some());
+        let saved = saved.unwrap_or_default();
         let waiting = cx.view.tenants.iter().filter(|(_, tenant)| tenant.awaits_backup);
         for id in Vec::from_iter(waiting.map(|(id, _)| *id)) {
             if keys.tenants()[&id].active().created_revision <= saved {
                 cx.view.tenant_mut(id).awaits_backup = false;
-            } else if !has_maker {
-                sweep_without_backup(cx, CLUSTER_ACTOR, id, "no voter can update its backup");
+            } else {
+                self.end_wait_without_maker(cx, id);
             }
         }
     }

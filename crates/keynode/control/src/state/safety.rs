@@ -66,12 +66,14 @@ pub enum Gap {
     CannotVote(NodeId),
     /// It has yet to get its files of the access log.
     LogToFetch(NodeId),
+    /// This incident names a key of a routine job as stolen, and its own job has yet to join that one.
+    StolenInIncident(u64),
 }
 
 impl Gap {
     pub fn node(self) -> Option<NodeId> {
         match self {
-            Self::Unverified(_) => None,
+            Self::Unverified(_) | Self::StolenInIncident(_) => None,
             Self::DiskUnreported(node)
             | Self::KeyNotHeld(node)
             | Self::TooFewNodes(node)
@@ -138,6 +140,10 @@ impl State {
                     gaps.insert(Gap::Unverified(survey));
                 }
                 gaps.extend(self.new_key_gaps(tenant));
+                let thefts = self.view.open_thefts().filter(|(_, theft)| {
+                    self.keys.has_stolen_key_in_routine_job(&self.view, theft, tenant)
+                });
+                gaps.extend(thefts.map(|(number, _)| Gap::StolenInIncident(number)));
                 // A node that is unheard since a gap in the log may know of a cancellation, or of a
                 // node that the certificate must name.
                 gaps.extend(

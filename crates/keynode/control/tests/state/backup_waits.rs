@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyfall_control::report;
 use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder};
+use keyfall_member::Memory;
 use keyfall_proto::control::{
     IsAllRewritten, KeyGaps, KeyReport, NodeLoad, SurveyCounts, SweepProgress,
 };
@@ -12,6 +13,7 @@ use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
 use keyfall_types::{FormatVersion, KeyVersion, NodeId};
 
+use crate::routine_jobs::{is_due, rekey, set_standing_order};
 use crate::world::{KEY_NODES, TENANT, World, order};
 
 fn take(world: &mut World, order: Order, step: BackupStep) {
@@ -63,6 +65,69 @@ fn a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key() {
         end(&mut world);
         assert!(!is_held(&world));
     }
+}
+
+fn with_automatic_backup(mut world: World, works: bool) -> World {
+    by_voter(&mut world, BackupStep::Begin);
+    let revision = world.state.view.revision;
+    by_voter(&mut world, BackupStep::Finish(revision));
+    by_voter(&mut world, BackupStep::Keep(works));
+    world
+}
+
+fn sweeps_without_backup(world: &World) -> usize {
+    world.state.audit.unrecorded().iter().filter(|it| it.action == "sweep-without-backup").count()
+}
+
+#[test]
+fn a_job_that_begins_while_every_backup_fails_is_audited_from_format_7() {
+    for (format, entries) in [(FormatVersion::V6, 0), (FormatVersion::V7, 1)] {
+        let mut world = with_automatic_backup(World::in_format(3, 3, format), false);
+        world.reprotect();
+        assert_eq!((is_held(&world), sweeps_without_backup(&world)), (false, entries));
+    }
+}
+
+#[test]
+fn a_routine_job_waits_for_a_failing_backup_until_an_operator_or_a_leak_ends_that() {
+    let waive: fn(&mut World) = |it| steer(it, Steer::WithoutBackup(()));
+    let leak = |it: &mut World| {
+        it.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    };
+    for (end, entries) in [(waive, 1), (leak, 1), (back_up_by_hand, 0)] {
+        for works_at_first in [false, true] {
+            let mut world = with_automatic_backup(World::new(3), works_at_first);
+            rekey(&mut world);
+            by_voter(&mut world, BackupStep::Keep(false));
+            assert!(is_held(&world));
+            assert!(report::key_change(&world.state, &order(), TENANT).needs_backup);
+            end(&mut world);
+            assert_eq!((is_held(&world), sweeps_without_backup(&world)), (false, entries));
+        }
+    }
+}
+
+#[test]
+fn a_leak_that_a_restore_recalls_ends_a_routine_jobs_wait_for_a_failing_backup() {
+    let mut world = with_automatic_backup(World::new(3), false);
+    rekey(&mut world);
+    let backup = world.state.clone();
+    assert!(is_held(&world));
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    let last = world.state.view.clone();
+    world.lose_control(&backup);
+    (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+    assert!(!is_held(&world));
+}
+
+#[test]
+fn a_standing_order_begins_no_job_while_every_backup_fails() {
+    let mut world = with_automatic_backup(World::new(3), false);
+    set_standing_order(&mut world, Duration::from_secs(1));
+    world.pass(Duration::from_secs(1));
+    assert!(!is_due(&world));
+    by_voter(&mut world, BackupStep::Keep(true));
+    assert!(is_due(&world));
 }
 
 #[test]

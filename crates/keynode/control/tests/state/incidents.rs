@@ -10,10 +10,12 @@ use keyfall_proto::operator::{
     Administer, Administration, BackupStep, NodeChange, Order, RecordBackup, StepState, StepWaiver,
     Tenants, Webhook, WebhookChange, WebhookSecret,
 };
+use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
 use keyfall_proto::view::{Stolen, Theft, TheftStep};
-use keyfall_types::{Fingerprint, NodeId, Timestamp};
+use keyfall_types::{Fingerprint, KeyVersion, NodeId, Timestamp};
 
 use crate::disks::outstanding_after_a_job;
+use crate::routine_jobs::{finish, is_due, rekey, set_standing_order};
 use crate::successors::rotate;
 use crate::world::{KEY_NODES, TENANT, World, order};
 
@@ -86,6 +88,54 @@ fn a_routine_job_is_no_answer_and_kept_access_keys_are_no_done_step() {
     administer(&mut world, Administration::WaiveAccessKeys((Tenants::All, "A drill".into())));
     try_to_finish(&mut world);
     assert!(theft(&world).is_waived(TheftStep::AccessKeys));
+}
+
+#[test]
+fn a_routine_job_destroys_no_stolen_key_before_the_incidents_job_has_joined_it() {
+    for waived in [&[][..], &[TheftStep::TenantKeys]] {
+        let mut world = World::new(3);
+        rekey(&mut world);
+        administer(&mut world, Administration::OpenIncident(Stolen::Backup("lost".into())));
+        waive(&mut world, waived);
+        let revision = world.state.view.revision;
+        world.apply(Command::Fenced { tenants: vec![TENANT], revision }).unwrap();
+        world.prove();
+        assert_eq!(world.key_states(), [Revoked, Active]);
+        assert_eq!(world.reporter().destruction_blockers(TENANT)[0].kind, "incident-open");
+
+        try_to_finish(&mut world);
+        world.apply(Command::Advance(vec![TENANT])).unwrap();
+        assert_eq!(world.key_states(), [Revoked, Active], "the leader has yet to begin the job");
+        let due = world.state.keys.tenants_to_reprotect(&world.state.view, &theft(&world));
+        assert_eq!(due, [TENANT]);
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        assert!(world.state.view.exposure_to_note(TENANT).unwrap().includes(KeyVersion::FIRST));
+        assert!(!finish(&mut world).routine);
+        assert_eq!(world.key_states(), [Destroyed, Destroyed, Active]);
+        rekey(&mut world);
+        assert!(finish(&mut world).routine, "the thief never had version 3");
+    }
+}
+
+#[test]
+fn no_routine_job_begins_while_a_thief_would_get_its_key() {
+    let mut world = with_stolen_key_node();
+    set_standing_order(&mut world, Duration::from_secs(1));
+    world.pass(Duration::from_secs(1));
+    assert!(!is_due(&world));
+    let refusal = world.change_keys(order(), KeyOrder::Rekey(()));
+    assert!(matches!(refusal, Err(ControlError::Blocked(_))) && world.state.jobs.is_empty());
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    assert!(is_due(&world));
+}
+
+#[test]
+fn the_theft_of_a_storage_node_holds_up_no_routine_job() {
+    let mut world = World::new(3);
+    administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(11))));
+    rekey(&mut world);
+    assert!(finish(&mut world).routine);
 }
 
 #[test]

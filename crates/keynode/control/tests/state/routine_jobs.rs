@@ -11,7 +11,7 @@ use keyfall_types::{KeyVersion, Timestamp};
 
 use crate::world::{TENANT, World, order};
 
-fn rekey(world: &mut World) {
+pub fn rekey(world: &mut World) {
     world.change_keys(order(), KeyOrder::Rekey(())).unwrap();
 }
 
@@ -19,7 +19,17 @@ fn is_routine(world: &World) -> bool {
     world.state.view.tenants[&TENANT].has_routine_job()
 }
 
-fn finish(world: &mut World) -> Certificate {
+pub fn set_standing_order(world: &mut World, age: Duration) {
+    let change = TenantChange::RekeyAfter(Some(age));
+    world.apply(Command::ChangeTenants((order(), vec![TENANT], change))).unwrap();
+}
+
+pub fn is_due(world: &World) -> bool {
+    let state = &world.state;
+    state.keys.tenants_to_rekey(&state.view, &state.jobs, &state.backups, world.now) == [TENANT]
+}
+
+pub fn finish(world: &mut World) -> Certificate {
     world.destroy(Destruction::At(Timestamp(0))).unwrap();
     let revision = world.state.view.revision;
     world.apply(Command::Fenced { tenants: vec![TENANT], revision }).unwrap();
@@ -86,12 +96,7 @@ fn a_restore_from_any_backup_knows_whether_the_job_is_routine() {
 fn a_standing_order_goes_by_the_oldest_version_and_waits_for_an_open_job() {
     const DAY: Duration = Duration::from_hours(24);
     let mut world = World::new(3);
-    let change = TenantChange::RekeyAfter(Some(DAY * 100));
-    world.apply(Command::ChangeTenants((order(), vec![TENANT], change))).unwrap();
-    let is_due = |world: &World| {
-        world.state.keys.tenants_to_rekey(&world.state.view, &world.state.jobs, world.now)
-            == [TENANT]
-    };
+    set_standing_order(&mut world, DAY * 100);
     world.now = world.now.plus(DAY * 89);
     assert!(!is_due(&world));
     world.change_keys(order(), KeyOrder::Rotate).unwrap();

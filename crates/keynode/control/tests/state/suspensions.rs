@@ -23,3 +23,13 @@ fn a_suspension_and_a_cap_are_fenced_and_outlast_a_restore_from_an_earlier_backu
     assert!(view.known_access_key("KEY").is_some() && view.usable_access_key("KEY").is_none());
     assert_eq!(view.tenants[&TENANT].max_retention, most);
 }
+
+/// Nothing can resume it, so no report may advise that.
+#[test]
+fn a_deleted_tenant_is_not_shown_as_suspended() {
+    let mut world = World::new(3);
+    world.apply(Command::ChangeTenants((order(), vec![TENANT], TenantChange::Suspend))).unwrap();
+    assert!(world.reporter().tenant_status(TENANT).suspended);
+    world.delete_tenant(TENANT);
+    assert!(!world.reporter().tenant_status(TENANT).suspended);
+}

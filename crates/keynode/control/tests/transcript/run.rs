@@ -163,7 +163,7 @@ impl Run {
         }
         add(&(
             state.jobs_to_advance(self.now),
-            state.keys.tenants_to_rekey(&state.view, &state.jobs, self.now),
+            state.keys.tenants_to_rekey(&state.view, &state.jobs, &state.backups, self.now),
         ));
         add(&(
             state.keys.due_cluster_key(&state.view, &state.recovery),

@@ -21,6 +21,15 @@ impl State {
         }
     }
 
+    /// Treats a job that gets a key while every backup fails as if they had failed just afterwards.
+    /// Call this once it is settled whether the job is routine.
+    fn await_failing_backup(&mut self, id: TenantId) {
+        if self.jobs.contains_key(&id) && self.backups.are_all_failing(&self.view) {
+            self.view.tenant_mut(id).awaits_backup = true;
+            self.backups.end_wait_without_maker(cx!(self), id);
+        }
+    }
+
     pub(in crate::state) fn key_command(&mut self, command: KeyCommand) -> ControlResult<Outcome> {
         match command {
             // A disk that was replaced or left meanwhile may have been counted toward the majority,
@@ -84,6 +93,7 @@ impl State {
                 (_, None) if self.format() >= FormatVersion::V2 => continue,
                 (_, None) => {}
             }
+            self.await_failing_backup(*id);
             if matches!(change, KeyOrder::Reprotect { .. }) {
                 self.keys.reprotect(cx!(self), &self.recovery, order, *id);
             }

@@ -8,7 +8,7 @@ use keyfall_proto::operator::Order;
 use keyfall_proto::view::{ClusterView, Tenant};
 use keyfall_types::{KeyVersion, TenantId, Timestamp};
 
-use super::Keys;
+use super::{Keys, thefts};
 use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{Backups, Jobs, Stage};
@@ -80,9 +80,12 @@ impl Keys {
             let deadline = cx.clock.now().plus(cx.view.settings.job_deadline);
             match (is_routine, cx.view.tenants[&id].has_routine_job()) {
                 (true, false) => rank_as_routine(cx, id),
-                (false, true) => cx.view.tenant_mut(id).job.iter_mut().for_each(|job| {
-                    (job.is_routine, job.deadline) = (false, deadline);
-                }),
+                (false, true) => {
+                    if let Some(job) = &mut cx.view.tenant_mut(id).job {
+                        (job.is_routine, job.deadline) = (false, deadline);
+                    }
+                    backups.end_wait_without_maker(cx, id);
+                }
                 _ => {}
             }
         }
@@ -93,8 +96,13 @@ impl Keys {
         &self,
         view: &ClusterView,
         jobs: &Jobs,
+        backups: &Backups,
         now: Timestamp,
     ) -> Vec<TenantId> {
+        // The sweep would wait for a backup, but clients would write under the new key at once.
+        if backups.are_all_failing(view) || thefts::check_new_keys_are_safe(view).is_err() {
+            return Vec::new();
+        }
         let at_work = jobs.iter().filter(|(id, job)| {
             let tenant = &view.tenants[*id];
             tenant.has_routine_job() && !tenant.steering.paused && job.stage == Stage::Sweeping

@@ -1,5 +1,7 @@
 //! Which key versions a thief may have.
 
+use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::operator::Blocker;
 use keyfall_proto::view::{ClusterView, Theft, TheftStep};
 use keyfall_types::{KeyVersion, TenantId};
 
@@ -24,17 +26,43 @@ impl Keys {
         view.tenants.keys().copied().filter(has_one).collect()
     }
 
+    /// Whether a routine job has revoked a version that the thief may have. Its certificate would
+    /// say that no leak was reported, which a waiver of the step does not make true.
+    pub(in crate::state) fn has_stolen_key_in_routine_job(
+        &self,
+        view: &ClusterView,
+        theft: &Theft,
+        id: TenantId,
+    ) -> bool {
+        !view.tenants[&id].is_emptied()
+            && theft.steps().contains(&TheftStep::TenantKeys)
+            && self.stolen_versions(view, theft, id).any(|it| self.was_revoked_by_routine(id, it))
+    }
+
     /// The tenants for which the leader should begin a job now. A routine job is not enough, since
     /// it lists no exposed objects.
     pub fn tenants_to_reprotect(&self, view: &ClusterView, theft: &Theft) -> Vec<TenantId> {
-        if !theft.is_contained() || !theft.awaits(TheftStep::TenantKeys) {
+        if !theft.is_contained() || !theft.is_open() {
             return Vec::new();
         }
         let needs_job = |id: &TenantId| {
             let tenant = &view.tenants[id];
-            let is_unanswered = |it| !tenant.is_fenced(it) || self.was_revoked_by_routine(*id, it);
-            !tenant.is_emptied() && self.stolen_versions(view, theft, *id).any(is_unanswered)
+            self.has_stolen_key_in_routine_job(view, theft, *id)
+                || theft.awaits(TheftStep::TenantKeys)
+                    && !tenant.is_emptied()
+                    && self.stolen_versions(view, theft, *id).any(|it| !tenant.is_fenced(it))
         };
         view.tenants.keys().copied().filter(needs_job).collect()
     }
+}
+
+/// Refuses a routine job while a thief would get its new key.
+pub(super) fn check_new_keys_are_safe(view: &ClusterView) -> ControlResult<()> {
+    let gets_keys = |it: &Theft| !it.is_contained() && it.steps().contains(&TheftStep::TenantKeys);
+    let Some((number, _)) = view.open_thefts().find(|(_, it)| gets_keys(it)) else { return Ok(()) };
+    let advice = format!(
+        "The thief would get the new key too, until the first step of incident {number} is done. \
+         See `keyfall incident show {number}`."
+    );
+    Err(ControlError::Blocked(vec![Blocker::new("incident-open", advice)]))
 }

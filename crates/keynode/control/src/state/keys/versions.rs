@@ -5,7 +5,7 @@ use keyfall_proto::operator::Order;
 use keyfall_proto::view::{Act, ClusterView, KeyState, LiveKey};
 use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, TenantId};
 
-use super::{Keys, VersionRecord, check_tenant};
+use super::{Keys, VersionRecord, check_tenant, thefts};
 use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{Backups, Clock, FreshKey, KeyOrder, access, invalid};
@@ -57,7 +57,8 @@ impl Keys {
                 record.clean_start != Some(tenant.active)
                     || !(record.reprotected || tenant.job.is_some())
             }
-            KeyOrder::Rekey(()) => tenant.job.is_none(),
+            KeyOrder::Rekey(()) if tenant.job.is_some() => false,
+            KeyOrder::Rekey(()) => thefts::check_new_keys_are_safe(view).map(|()| true)?,
             KeyOrder::Prune(versions) => {
                 self.check_versions(view, id, versions)?;
                 tenant.job.is_none() && !retired_among(view, id, versions).is_empty()
