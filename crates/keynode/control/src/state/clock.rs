@@ -132,6 +132,13 @@ impl Clock {
         Some(self.comparable_least_time(view)?.plus(self.lag?))
     }
 
+    /// The leader's time, as far as the gateways' bears it out. Control knows the latter only
+    /// roughly, so it alone would begin a period early even when all clocks are right.
+    pub(super) fn now_near_gateways(&self, view: &ClusterView) -> Timestamp {
+        let Some(time) = self.gateways_time(view) else { return self.now };
+        self.now.clamp(time, time.plus(LAG_PRECISION * 2))
+    }
+
     pub(super) fn note_clock_lead(&mut self, view: &mut ClusterView, lead: Duration) {
         let Some(least_time) = self.least_time(view) else { return };
         let steady = self.steady_now();

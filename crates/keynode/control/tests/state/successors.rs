@@ -131,3 +131,15 @@ fn clocks_that_were_ahead_hide_no_use_in_an_overlap() {
     world.apply(Command::KeysUsed(vec!["KEY".into()])).unwrap();
     assert!(is_in_use(&world));
 }
+
+#[test]
+fn an_overlap_is_whole_though_control_knows_the_gateways_time_only_roughly() {
+    let mut world = World::new(3);
+    world.pass(HOUR);
+    let least_time = world.state.clock.least_time(&world.state.view).unwrap();
+    world.apply(Command::ClockLag(world.now.since(least_time))).unwrap();
+    // The steady clock misses this much, which is too little for the leader to log a new lag.
+    world.now = world.now.plus(Duration::from_millis(900));
+    rotate(&mut world, HOUR).unwrap();
+    assert_eq!(world.state.view.succession_of("KEY").unwrap().ends_at, world.now.plus(HOUR));
+}

@@ -93,7 +93,7 @@ impl Access {
     fn rotate_keys_of(&mut self, cx: &mut Context, tenant: TenantId, rotation: &Rotation) {
         let Rotation { order, overlap, is_for_tenant, successors, .. } = rotation;
         // The gateways judge the end, and the leader's clock may be wrong.
-        let ends_at = cx.clock.gateways_time(cx.view).unwrap_or(cx.clock.now()).plus(*overlap);
+        let ends_at = cx.clock.now_near_gateways(cx.view).plus(*overlap);
         let steady_end = cx.clock.steady_now().plus(*overlap);
         let mut successions = cx.view.tenants[&tenant].successions.clone();
         successions.retain(|old, _| cx.view.access_keys.contains_key(old));
