@@ -237,3 +237,22 @@ async fn a_sweep_waits_for_its_key_to_be_backed_up_until_every_voter_has_given_u
     });
     read(&s3[1], "first").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_key_is_checked_on_the_voters_folder_and_not_on_the_one_above() {
+    let (cluster, _, voters) = backed_up().await;
+    let (node, own) = (voters[0].config_path(), format!("backups/{}", voters[0].name));
+    let create = |dir: &str, key: &str| {
+        cluster
+            .try_run(&format!("backup create {dir} --node {} --backup-key {key}", node.display()))
+    };
+    let (code, said) = create("backups", "wrong.key");
+    assert!(code == 2 && said.contains(&own), "{code}: {said}");
+    assert!(!cluster.dir().join("wrong.key").try_exists().unwrap());
+    assert_eq!(cluster.json("backup list").as_array().unwrap().len(), 3);
+
+    // The voter locks its folder while it updates it.
+    let said =
+        eventually("the update", || Some(create(&own, "backup.key")).filter(|it| it.0 == 0)).1;
+    assert!(said.contains("keeps it current") && !said.contains("run this again"), "{said}");
+}

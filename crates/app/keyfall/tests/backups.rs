@@ -237,6 +237,16 @@ async fn a_leaked_key_is_traced_to_its_tenant_before_and_after_its_destruction()
     let (_, key) =
         read_key_file(&fs::read(eventually("the file", files)).unwrap(), &roots).unwrap();
     fs::write(cluster.dir().join("leak"), hex::encode(key.0)).unwrap();
+    cluster.run("backup public-key --backup-key found.key");
+    for (file, wanted, advice) in [
+        ("leak".into(), 0, "Next: keyfall reprotect acme"),
+        (files().unwrap(), 0, "alone it exposes nothing"),
+        (root_key(&nodes[0]), 1, "keyfall root-key rotate"),
+        ("found.key".into(), 1, "holds a backup key"),
+    ] {
+        let (code, said) = cluster.try_run(&format!("key find --file {}", file.display()));
+        assert!(code == wanted && said.contains(advice), "{code}: {said}");
+    }
     for state in ["active", "destroyed"] {
         for how in [&fingerprint[..], "--file leak"] {
             let found = cluster.json(&format!("key find {how}"));

@@ -190,3 +190,18 @@ fn voters_that_were_evicted_while_down_keep_their_true_certificates_and_sign_no_
     fs::write(file("alone.attestation.json"), attestation.replacen("\"1\"", "\"9\"", 1)).unwrap();
     says(verify("true.json", "alone.pem"), 1, "it was changed");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_names_the_certificates_that_came_after_the_attestation() {
+    let cluster = after_a_job().await;
+    cluster.run("pki attest --dir .");
+    cluster.run("reprotect acme --yes");
+    cluster.run("evidence export acme --out saved");
+    let verify = "evidence verify saved --ca ca.pem";
+    let said = cluster.run(verify);
+    assert!(said.contains("does NOT list 1 ") && !said.contains("lists every"), "{said}");
+    assert_eq!(cluster.json(verify)["unattested"], json!(["acme/certificate-2.json"]));
+
+    cluster.run("pki attest --dir .");
+    assert!(cluster.run(verify).contains("lists every certificate"));
+}

@@ -99,7 +99,7 @@ impl Pin {
             _ => return Ok(()),
         }
         Err(io::Error::other(format!(
-            "{} was unmounted, moved or replaced while the node ran; put it back, and start the node",
+            "{} was unmounted, moved or replaced while the node ran; put it back, and start the node if it has ended",
             self.path.display()
         )))
     }

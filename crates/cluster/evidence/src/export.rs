@@ -42,6 +42,8 @@ pub struct Folder {
     pub addenda: usize,
     /// How many lists were found, and match their certificates.
     pub exposure_lists: usize,
+    /// The certificates and addenda that no attestation lists.
+    pub unattested: Vec<String>,
     /// What the folder does not cover, as its export noted and as this check has found.
     pub caveats: Vec<String>,
 }
@@ -50,10 +52,14 @@ pub struct Folder {
 pub fn verify(dir: &Path, trust: &Trust, attestation: Option<&Attestation>) -> Result<Folder> {
     let (export, signer, verdict) = check_receipt(dir, trust, attestation)?;
     let files = check_sums(dir, &export)?;
-    let check_signed = |name: &str| {
+    let mut unattested = Vec::new();
+    let mut check_signed = |name: &str| {
         let path = dir.join(name);
         let verified = saved::check_signatures(&path, trust)?;
-        attestation.map(|it| saved::check_attested(&path, &verified, it)).transpose()?;
+        let is_listed = attestation.map(|it| saved::check_attested(&path, &verified, it));
+        if is_listed.transpose()? != Some(true) {
+            unattested.push(name.to_owned());
+        }
         anyhow::Ok(verified)
     };
     let json_files = |prefix: &'static str| {
@@ -95,6 +101,7 @@ pub fn verify(dir: &Path, trust: &Trust, attestation: Option<&Attestation>) -> R
         certificates: json_files("/certificate-").count(),
         addenda: addenda.len(),
         exposure_lists,
+        unattested,
         caveats: read(dir, CAVEATS)?.lines().map(String::from).chain(found).collect(),
     })
 }

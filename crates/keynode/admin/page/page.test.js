@@ -260,7 +260,7 @@ test("on a phone a blocked job comes first, and a name finds its own tenant", as
   await page.setViewportSize({ width: 390, height: 740 });
   const advice = page.locator("#attention .job code").getByText("keyfall node evict storage-9");
   assert.ok(((await advice.boundingBox())?.y ?? Infinity) < 600);
-  await page.locator("#job").getByText("unknown on 1 node").waitFor();
+  await page.locator("#job").getByText("unknown on 1 disk").waitFor();
   await page.locator("#job").getByText("has passed").waitFor();
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   if (process.env.SCREENSHOT) await page.screenshot({ path: `${process.env.SCREENSHOT}.phone.png`, fullPage: true });

@@ -60,7 +60,7 @@ const tenantLink = (tenant, chosen) =>
 /** @type {(known: number, nodesUnknown: number) => string} */
 function amountLeft(known, nodesUnknown) {
   if (nodesUnknown === 0) return bytes(known);
-  return `${known ? `${bytes(known)}, and ` : ""}unknown on ${counted(nodesUnknown, "node")}`;
+  return `${known ? `${bytes(known)}, and ` : ""}unknown on ${counted(nodesUnknown, "disk")}`;
 }
 
 /** @param {Blocker[]} blockers */

@@ -29,7 +29,7 @@ pub use leaving::{
 };
 pub use leftovers::Leftovers;
 pub use ring::KeyRing;
-pub use root::{RootKeyFile, RootKeys, create_root_key, public_backup_key};
+pub use root::{OuterKey, RootKeyFile, RootKeys, create_root_key, public_backup_key};
 pub use roster::{KeyName, live_keys};
 pub use service::KeyService;
 pub use unlabelled::{has_had_format_4, refuse_other_clusters_keys};

@@ -56,6 +56,22 @@ impl Line {
     }
 }
 
+/// A key under which tenants' keys are stored.
+pub enum OuterKey {
+    /// Early releases wrote backup keys in this form too.
+    Root,
+    Backup,
+}
+
+impl OuterKey {
+    pub fn in_text(text: &str) -> Option<Self> {
+        match text.lines().map(str::trim).find_map(Line::parse)? {
+            Line::Plain(_) | Line::Wrapped(..) => Some(Self::Root),
+            Line::Backup(_) => Some(Self::Backup),
+        }
+    }
+}
+
 /// A root key, and how its file has it.
 #[derive(Clone)]
 pub(crate) struct Entry {

@@ -248,6 +248,17 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     let data_dir = config.data_dir.clone();
     let dir = std::path::absolute(&places.dir)?;
     check_apart_from_nodes(&dir, &config)?;
+    let automatic = config.backup.as_ref().map(|it| resolved(&it.dir)).transpose()?;
+    let is_automatic = automatic.as_ref().map(|it| it.join(&config.name)) == Some(resolved(&dir)?);
+    // A new backup takes any key, so it would pass for a check of the automatic one's.
+    // One that is already there must still have its destroyed keys erased.
+    if automatic == Some(resolved(&dir)?) && matches!(load_control(&dir), Ok(None)) {
+        return Err(exit::usage(format!(
+            "{} holds the automatic backups, and is not one itself; give {}, or a folder elsewhere",
+            dir.display(),
+            dir.join(&config.name).display()
+        )));
+    }
     // The node may keep a folder of its own current, and could not replace root's files there.
     let owner = |path: &Path| path.metadata().ok().map(|it| it.uid());
     if dir.ancestors().find_map(owner) == owner(&data_dir) {
@@ -295,10 +306,15 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     updated.check_whole()?;
     let Updated { live_keys, erased_keys: erased, audit_entries: entries, .. } = updated;
     let count = live_keys.len();
+    let upkeep = match is_automatic {
+        true => "The voter keeps it current by itself while it runs.",
+        false => {
+            "It keeps a key that is destroyed later until you run this again, so do that after each change of keys."
+        }
+    };
     session.out.report(&json!({ "keys": count, "erased_keys": erased, "audit_entries": entries }), || {
         format!(
-            "{} holds {count} keys, {entries} audit entries and control's state. Destroyed keys erased from it: {erased}.\n\
-             It keeps a key that is destroyed later until you run this again, so do that after each change of keys.",
+            "{} holds {count} keys, {entries} audit entries and control's state. Destroyed keys erased from it: {erased}.\n{upkeep}",
             dir.display()
         )
     })

@@ -259,12 +259,21 @@ impl Lines {
 }
 
 fn report(folder: &Folder, attestation: Option<&Attestation>, out: Output) -> Result<()> {
-    let Folder { export, signer, files, certificates, addenda, exposure_lists, caveats } = folder;
+    let Folder {
+        export,
+        signer,
+        files,
+        certificates,
+        addenda,
+        exposure_lists,
+        unattested,
+        caveats,
+    } = folder;
     let attested_at = attestation.map(|it| it.attested_at);
     let report = json!({
         "valid": true, "export": export, "signer": signer, "files": files,
         "certificates": certificates, "addenda": addenda, "exposure_lists": exposure_lists,
-        "caveats": caveats, "attestation_of": attested_at,
+        "caveats": caveats, "attestation_of": attested_at, "unattested": unattested,
     });
     out.report(&report, || {
         let valid = format!(
@@ -273,9 +282,14 @@ fn report(folder: &Folder, attestation: Option<&Attestation>, out: Output) -> Re
              whether each is attested. {exposure_lists} exposure list(s) match their certificates.",
             export.by, export.at
         );
-        let signers = match attested_at {
-            Some(at) => format!("By the CA's attestation of {at}, no file rests on a former key node's word."),
-            None => "Without the file from `keyfall pki attest`, this cannot tell whether a signer had left the cluster.".into(),
+        let signers = match (attested_at, unattested.first()) {
+            (Some(at), None) => format!("The CA's attestation of {at} lists every certificate and addendum here."),
+            (Some(at), Some(first)) => format!(
+                "The CA's attestation of {at} does NOT list {} of the certificates and addenda, such as {first}. \
+                 It cannot tell whether their signers have left since, so get a new one from `keyfall pki attest`.",
+                unattested.len()
+            ),
+            (None, _) => "Without the file from `keyfall pki attest`, this cannot tell whether a signer had left the cluster.".into(),
         };
         Vec::from_iter([&valid, &signers].into_iter().chain(caveats).map(|line| output::plain(line))).join("\n")
     })

@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use keyfall_keys::{OuterKey, name_in_key_file};
 use keyfall_proto::keys::KeyMaterial;
 use keyfall_proto::operator::{FoundKey, quoted};
 use keyfall_proto::view::KeyState;
@@ -24,8 +25,14 @@ pub struct Args {
 }
 
 pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
+    let mut is_encrypted = false;
     let fingerprint = match args.file {
-        Some(path) => of_file(&path)?,
+        Some(path) => {
+            let bytes =
+                std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            is_encrypted = name_in_key_file(&bytes).is_some();
+            of_file(&path, &bytes)?
+        }
         // The text is not echoed, since it may be the key itself.
         None => args.fingerprint.unwrap_or_default().trim().parse().map_err(|_| {
             exit::usage("a fingerprint has 32 hexadecimal digits; give a key itself with --file")
@@ -35,6 +42,10 @@ pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
     out.report(&found, || {
         let (tenant, key) = (quoted(&found.tenant), &found.key);
         let next = match key.state {
+            _ if is_encrypted => "This file is from a key node or a backup, and is encrypted, so alone it \
+                exposes nothing. If the root key or backup key may have leaked too, so has every \
+                tenant's key: see `keyfall incident open --help`."
+                .into(),
             KeyState::Active | KeyState::Retired => format!("Next: keyfall reprotect {tenant}"),
             _ if key.routine => format!(
                 "That was by routine, so nothing lists what it exposed. Next: keyfall reprotect {tenant} --again"
@@ -47,11 +58,22 @@ pub async fn run(api: &Api, args: Args, out: Output) -> Result<()> {
     })
 }
 
-fn of_file(path: &Path) -> Result<Fingerprint> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    fingerprint_in(&bytes).with_context(|| {
-        format!("{} holds no key: 32 bytes, raw, in hexadecimal or in base64", path.display())
-    })
+fn of_file(path: &Path, bytes: &[u8]) -> Result<Fingerprint> {
+    let path = path.display();
+    match OuterKey::in_text(&keyfall_disk::decode_text(bytes).unwrap_or_default()) {
+        Some(OuterKey::Root) => bail!(
+            "{path} holds a key node's root key, or an early release's backup key. If a root key has \
+             leaked, run `keyfall root-key rotate`. If the files that it opens may have leaked too, \
+             see `keyfall incident open --help`"
+        ),
+        Some(OuterKey::Backup) => bail!(
+            "{path} holds a backup key. If it has leaked, make new backups under a new key, and erase \
+             the old ones. If a backup may have leaked too, run `keyfall incident open --backup PLACE`"
+        ),
+        None => fingerprint_in(bytes).with_context(|| {
+            format!("{path} holds no tenant's key: 32 bytes, raw, in hexadecimal or in base64")
+        }),
+    }
 }
 
 fn fingerprint_in(bytes: &[u8]) -> Option<Fingerprint> {
@@ -60,7 +82,7 @@ fn fingerprint_in(bytes: &[u8]) -> Option<Fingerprint> {
     let decoded = [hex::decode(text).ok(), BASE64_STANDARD.decode(text).ok(), Some(bytes.into())];
     let key = decoded.into_iter().flatten().find_map(|key: Vec<u8>| key.try_into().ok());
     let of_key = key.map(|key: [u8; 32]| keyfall_crypto::fingerprint(&KeyMaterial((&key).into())));
-    of_key.or_else(|| Some(keyfall_keys::name_in_key_file(bytes)?.fingerprint))
+    of_key.or_else(|| Some(name_in_key_file(bytes)?.fingerprint))
 }
 
 #[cfg(test)]

@@ -212,7 +212,8 @@ fn table(nodes: &[NodeInfo]) -> String {
             missing => format!("{unfilled} ({missing} copies missing)"),
         };
         let of_storage = |cell| if n.kind == NodeKind::Storage { cell } else { String::new() };
-        let settling = n.up && n.state == NodeState::Member && !n.settled;
+        let lacks_disk = n.disks.iter().any(|it| !it.up && it.state == NodeState::Member);
+        let settling = n.up && n.state == NodeState::Member && !n.settled && !lacks_disk;
         [
             n.name.clone(),
             if n.name.contains('/') { "disk".into() } else { output::word(&n.kind) },
@@ -224,6 +225,7 @@ fn table(nodes: &[NodeInfo]) -> String {
                     format!("WAITING {silence}")
                 }
                 (false, _) => format!("DOWN {silence}"),
+                (true, None) if lacks_disk => "LACKS A DISK".into(),
                 (true, Some(work)) => format!("TROUBLE: {}", work.name()),
                 (true, None) if n.blockers.iter().any(|it| it.kind == "node-limping") => {
                     "LIMPING".into()

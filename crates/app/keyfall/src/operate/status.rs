@@ -102,8 +102,10 @@ async fn report(api: &Api, tenant: Option<&str>, out: Output) -> Result<()> {
 
 fn cluster(s: &ClusterStatus) -> String {
     let all_up = s.storage_nodes_up == s.storage_nodes && s.key_nodes_up == s.key_nodes;
+    let lacks_disks = s.problems.iter().any(|it| it.kind == "disk-down");
+    let disks = if lacks_disks { ", but not all their disks" } else { "" };
     let mut lines = vec![
-        format!("Storage nodes  {} of {} up", s.storage_nodes_up, s.storage_nodes),
+        format!("Storage nodes  {} of {} up{disks}", s.storage_nodes_up, s.storage_nodes),
         format!("Key nodes      {} of {} up, led by {}", s.key_nodes_up, s.key_nodes, s.leader),
         format!(
             "Groups         {}, {} degraded, {} moving",
@@ -245,8 +247,8 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
 pub fn amount_left(known_bytes: u64, nodes_unknown: u32) -> String {
     match (known_bytes, nodes_unknown) {
         (_, 0) => bytes(known_bytes),
-        (0, _) => format!("unknown on {nodes_unknown} node(s)"),
-        _ => format!("{}, and unknown on {nodes_unknown} node(s)", bytes(known_bytes)),
+        (0, _) => format!("unknown on {nodes_unknown} disk(s)"),
+        _ => format!("{}, and unknown on {nodes_unknown} disk(s)", bytes(known_bytes)),
     }
 }
 

@@ -57,9 +57,13 @@ async fn each_outstanding_disk_gets_an_addendum_from_its_own_erasure_or_an_admin
     let order = "--all --node storage-5 --statement Shredded,<b>receipt-77";
     assert_says(attest(&format!("{order} --config admin-dana.toml")), 1, &["role admin"]);
     assert_says(attest(&format!("{order} --former")), 1, &["leave out --former"]);
-    assert_says(attest(&format!("{order} --serial 2")), 1, &["no such certificate"]);
+    assert_says(attest(&format!("{order} --serial 2")), 1, &["no certificate with that number"]);
     assert_says(attest(&format!("{order}{}", "7".repeat(256))), 1, &["256 bytes"]);
-    assert_says(attest("acme --node storage-1 --statement Lost"), 1, &["no such certificate"]);
+    assert_says(
+        attest("acme --node storage-1 --statement Lost"),
+        1,
+        &["of those tenants", "later job"],
+    );
     for _repeat in 0..2 {
         assert_says(attest(order), 0, &["certificate(s) 1"]);
     }

@@ -53,8 +53,8 @@ async fn a_dry_run_counts_deleted_data_and_a_silent_node_is_unknown() {
     cluster.dev("stop storage-3");
     cluster.run("reprotect acme --no-wait --yes");
     eventually("the others", || (cluster.json("status acme")["nodes_clean"] == 2).then_some(()));
-    assert_says(cluster.try_run("status acme"), 0, &["Left: unknown on 1 node"]);
-    assert_says(cluster.try_run("tenant list"), 0, &["unknown on 1 node"]);
+    assert_says(cluster.try_run("status acme"), 0, &["Left: unknown on 1 disk"]);
+    assert_says(cluster.try_run("tenant list"), 0, &["unknown on 1 disk"]);
 }
 
 #[tokio::test]

@@ -36,6 +36,10 @@ async fn a_lost_disk_blocks_the_proof_until_it_is_evicted_and_is_then_replaced()
     fs::rename(lost, lost.with_extension("lost")).unwrap();
     until_disk(&cluster, 2, "up", false);
     assert_says(cluster.try_run("status"), 0, &["keyfall node evict storage-1/2"]);
+    assert_says(cluster.try_run("status"), 0, &["3 of 3 up, but not all their disks"]);
+    let nodes = cluster.run("node list");
+    let row = nodes.lines().find(|line| line.starts_with("storage-1 ")).unwrap();
+    assert!(row.contains("LACKS A DISK") && !row.contains("settling"), "{nodes}");
     cluster.run("key revoke acme --yes");
     assert_says(cluster.try_run("key destroy acme --yes"), 3, &["storage-1/2"]);
     assert_filled(&client).await;
@@ -47,6 +51,8 @@ async fn a_lost_disk_blocks_the_proof_until_it_is_evicted_and_is_then_replaced()
     cluster.run("key destroy acme --yes --wait");
     let certificate = cluster.json("certificate show acme").to_string();
     assert!(certificate.contains("storage-3/2") && certificate.contains("storage-1/2"));
+    let destroyed = "certificate disk-destroyed --all --node storage-1 --statement Wiped --yes";
+    assert_says(cluster.try_run(destroyed), 1, &["name a disk as the certificate does"]);
 
     fs::create_dir(lost).unwrap();
     cluster.run("node resume storage-1/2");
@@ -105,4 +111,25 @@ async fn a_node_gains_disks_keeps_its_first_for_the_catalog_and_is_evicted_with_
     let log = || fs::read_to_string(node.dir().join("keyfall.log")).unwrap();
     eventually("the refusal", || log().contains("gets no new disk").then_some(()));
     assert_eq!(disk(&cluster, 3), Value::Null);
+}
+
+#[test]
+fn a_disk_that_waits_for_an_order_is_not_called_broken_too() {
+    let cluster = Cluster::up_with("--nodes 3 --disks 2");
+    cluster.run("tenant create acme");
+    for node in &cluster.storage_nodes()[..2] {
+        cluster.wait_until_settled();
+        cluster.dev(&format!("stop {}", node.name));
+        let config = fs::read_to_string(node.config_path()).unwrap();
+        let elsewhere = config.replace("data_dir = \"data\"", "data_dir = \"other\"");
+        assert_ne!(elsewhere, config);
+        fs::write(node.config_path(), elsewhere).unwrap();
+        cluster.dev(&format!("start {} --no-wait", node.name));
+    }
+    eventually("the refusal beside a disk that runs", || {
+        let disks = cluster.json("node list")[1]["disks"].take();
+        let is_alone = disks[0]["up"] == false && disks[1]["up"] == true;
+        (is_alone && !cluster.problems("other-disk").is_empty()).then_some(())
+    });
+    assert_eq!(cluster.problems("disk-down"), [""; 0]);
 }

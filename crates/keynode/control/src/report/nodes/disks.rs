@@ -95,7 +95,9 @@ impl Reporter {
             .state
             .view
             .staying_storage()
-            .filter(|(id, disk)| !disk.up && self.is_down_alone(*id));
+            .filter(|(id, disk)| !disk.up && self.is_down_alone(*id))
+            // A disk that waits has a problem of its own, with other advice.
+            .filter(|(id, _)| self.folder_wait(*id).is_none());
         let blockers = down.take(MOST_LISTED).map(|(id, disk)| {
             let advice = format!(
                 "This disk is down, though its node runs; the node's log says why. Mend or replace \

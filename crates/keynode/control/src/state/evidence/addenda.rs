@@ -223,9 +223,20 @@ impl Evidence {
         if !found.is_empty() {
             return Ok(found);
         }
+        let which = match (serial, tenants) {
+            (Some(_), _) => " with that number",
+            (None, Tenants::Named(_)) => " of those tenants",
+            (None, Tenants::All) => "",
+        };
+        let has_disks = view.nodes.values().any(|it| it.node_name() == node && it.name != *node);
         Err(ControlError::NotFound(match (listing(!is_former).is_empty(), is_former) {
+            (true, _) if has_disks => format!(
+                "{node} has several disks, and no certificate{which} lists its disk 0; name a disk \
+                 as the certificate does, such as {node}/1"
+            ),
             (true, _) => format!(
-                "no such certificate lists a disk of {node:?}; see `keyfall certificate list`"
+                "no certificate{which} lists a disk of {node:?}; if a later job's does, run this \
+                 again then"
             ),
             (false, true) => format!("no former disk of {node} is listed; leave out --former"),
             (false, false) => format!(
