@@ -10,7 +10,7 @@ use keyfall_proto::limping::{PeerWaits, Symptom};
 use keyfall_proto::operator::NodeChange;
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::{Membership, Move};
-use keyfall_types::{DiskCounter, GroupId, Incarnation, NodeId, Timestamp};
+use keyfall_types::{DiskCounter, FormatVersion, GroupId, Incarnation, NodeId, Timestamp};
 
 use crate::outages::abandon;
 use crate::world::{KEY_NODES, TENANT, World, order};
@@ -126,20 +126,78 @@ fn an_evicted_node_is_resumed_with_the_disk_that_is_down_for_want_of_its_sealing
     world.apply(Command::CatalogsErased((NodeId(disks[1]), start))).unwrap();
     disks[1..].iter().for_each(|id| world.kill(*id));
     world.change_node(node, NodeChange::Resume).unwrap();
-    assert_eq!(disks.map(|id| world.state.members[&NodeId(id)].stays_out), [false, false, true]);
+    assert!(!world.state.view.condition(NodeId(disks[1])).has_erased_all);
+    assert_eq!(disks.map(|id| world.state.members[&NodeId(id)].stays_out), [false; 3]);
+    assert!(world.state.view.is_evicted(NodeId(disks[2])), "it may have failed");
+}
+
+/// Sends node 11 away, and resumes it while only the other of its two disks runs.
+fn resume_without(world: &mut World, late: u32, change: NodeChange, has_left: bool) {
+    let (node, disks) = (world.state.view.addressee("node-11").unwrap().0, [11, disk(11, 1)]);
+    world.change_node(node, change).unwrap();
+    if has_left {
+        disks.iter().for_each(|id| world.kill(*id));
+        world.finish_departures();
+        disks.iter().for_each(|id| start_and_erase(world, *id));
+    }
+    world.kill(late);
+    world.change_node(node, NodeChange::Resume).unwrap();
+}
+
+fn start_and_erase(world: &mut World, id: u32) {
+    let incarnation = world.start(id).disk.incarnation;
+    world.apply(Command::DiskErased(NodeId(id), incarnation)).unwrap();
+}
+
+#[test]
+fn a_disk_that_starts_after_its_node_was_resumed_rejoins_then() {
+    for change in [NodeChange::Evict, NodeChange::Drain] {
+        for (late, other) in [(11, disk(11, 1)), (disk(11, 1), 11)] {
+            for (has_left, meanwhile) in [(true, Membership::Evicted), (false, Membership::Leaving)]
+            {
+                let (mut world, case) = (world_of(&[2; 4]), (change, late, has_left));
+                resume_without(&mut world, late, change, has_left);
+                assert_eq!(world.membership(other), Membership::Member, "{case:?}");
+                assert_eq!(world.membership(late), meanwhile, "{case:?}");
+                if has_left {
+                    assert!(!world.renew(late, Vec::new(), None), "its last start must end");
+                    start_and_erase(&mut world, late);
+                } else {
+                    world.start(late);
+                }
+                assert_eq!(world.membership(late), Membership::Member, "{case:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_dead_disk_goes_on_leaving_though_its_node_is_resumed() {
+    let (mut world, dead) = (world_of(&[2; 4]), disk(11, 1));
+    resume_without(&mut world, dead, NodeChange::Evict, false);
+    world.finish_departures();
+    assert_eq!(
+        [11, dead].map(|id| world.membership(id)),
+        [Membership::Member, Membership::Evicted]
+    );
+}
+
+#[test]
+fn before_format_7_a_resumed_node_keeps_out_a_disk_that_is_down() {
+    let (mut world, late) = (World::in_format(4, 1000, FormatVersion::V6), disk(11, 1));
+    world.start(late);
+    resume_without(&mut world, late, NodeChange::Evict, true);
+    start_and_erase(&mut world, late);
+    assert_eq!(world.membership(late), Membership::Evicted);
 }
 
 #[test]
 fn a_disk_that_was_evicted_alone_and_lacks_its_sealing_key_is_resumed_with_its_node() {
     let mut world = world_of(&[3, 3, 3, 3]);
     let (node, evicted) = (world.state.view.addressee("node-11").unwrap().0, disk(11, 1));
-    let start_and_erase = |world: &mut World| {
-        let incarnation = world.start(evicted).disk.incarnation;
-        world.apply(Command::DiskErased(NodeId(evicted), incarnation)).unwrap();
-    };
     world.change_node(evicted, NodeChange::Evict).unwrap();
     world.finish_departures();
-    start_and_erase(&mut world);
+    start_and_erase(&mut world, evicted);
     let start = world.state.view.nodes[&NodeId(evicted)].start;
     world.apply(Command::CatalogsErased((NodeId(evicted), start))).unwrap();
     world.kill(evicted);
@@ -148,7 +206,7 @@ fn a_disk_that_was_evicted_alone_and_lacks_its_sealing_key_is_resumed_with_its_n
 
     assert!(world.state.view.is_evicted(NodeId(evicted)), "it may have been taken out");
     assert!(!world.state.view.condition(NodeId(evicted)).has_erased_all);
-    start_and_erase(&mut world);
+    start_and_erase(&mut world, evicted);
     assert!(!world.state.view.is_evicted(NodeId(evicted)));
 }
 

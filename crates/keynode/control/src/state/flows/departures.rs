@@ -214,15 +214,20 @@ impl State {
                     || view.condition(first).barred
                     || view.format >= FormatVersion::V6)
         };
-        // A disk that has failed or was taken out keeps its own fate.
+        // Control cannot tell whether such a disk has failed, was taken out, or is still starting.
+        let is_missing = |id: NodeId| {
+            runs && !view.is_up(id) && before.members[&id].stays_out && !is_shut_out(id)
+        };
         let mut meant = disks.iter().filter(|id| match change {
             NodeChange::Drain => !view.condition(**id).barred || !id.is_further_disk(),
-            NodeChange::Resume => {
-                view.is_up(**id) || !runs || !before.members[*id].stays_out || is_shut_out(**id)
-            }
+            NodeChange::Resume => !is_missing(**id) || view.format >= FormatVersion::V7,
             _ => true,
         });
         let outcome = meant.try_for_each(|id| {
+            if change == NodeChange::Resume && is_missing(*id) {
+                self.members.resume_on_return(cx!(self), &self.recovery, &order.actor, *id);
+                return Ok(());
+            }
             self.change_member(order, *id, change)?;
             if id.is_further_disk() && view.is_evicted(*id) && !view.is_up(*id) {
                 self.members.await_start_to_rejoin(cx!(self), *id);

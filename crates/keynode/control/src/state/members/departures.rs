@@ -293,6 +293,25 @@ impl Members {
         self.resume(cx, recovery, surveys, actor, id)
     }
 
+    /// An operator resumes a running node, of which this disk is down. The disk then counts as one
+    /// that left for its silence: it rejoins if it returns, and holds up nothing if it does not.
+    pub(in crate::state) fn resume_on_return(
+        &mut self,
+        cx: &mut Context,
+        recovery: &Recovery,
+        actor: &str,
+        id: NodeId,
+    ) {
+        cx.audit(actor, "node-resume", About::Cluster, cx.view.nodes[&id].name.clone());
+        let record = &mut self.records[&id];
+        record.stays_out = false;
+        // A start that has reported its erasure already would not report it again.
+        record.closed |= cx.view.is_evicted(id) && record.unerased_since.is_none();
+        if record.departure.is_some() {
+            self.mark_leaving(cx, recovery, actor, id, Reason::Silent);
+        }
+    }
+
     /// An operator sends away a node that is evicted already. Returns whether it could have rejoined.
     pub(in crate::state) fn confirm_eviction(
         &mut self,
