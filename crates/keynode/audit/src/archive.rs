@@ -15,6 +15,7 @@ use crate::copy::{CHAIN_SUFFIX, ChainCopy};
 use crate::library::FOLDER;
 use crate::list;
 use crate::listed::Listings;
+use crate::unnamed::Naming;
 use crate::verify::check_against;
 use keyfall_evidence::receipt::exports_in;
 
@@ -87,7 +88,7 @@ impl Archive {
         let (mut next, listings) = (Some(AuditCursor::default()), Listings::default());
         std::iter::from_fn(move || {
             let asked = ListAudit { tenant, cursor: next.take()?, limit: u32::MAX };
-            Some(list::page(&self.copies, names, asked, &listings).map(|page| {
+            Some(list::page(&self.copies, &mut Naming::new(names), asked, &listings).map(|page| {
                 next = page.next;
                 page.lines
             }))

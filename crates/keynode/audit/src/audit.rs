@@ -28,6 +28,7 @@ use crate::library::{GivenUp, Library};
 use crate::listed::Listings;
 use crate::peers::{AllTips, Answer, Append, CheckCopies, FromCopies, ReadPiece, Tips, ask};
 use crate::recovery::have_all_committed;
+use crate::unnamed::{Id, Naming};
 use crate::{heads, list};
 
 /// Refusals are recorded at once, but a flood of them at most this often.
@@ -48,6 +49,8 @@ struct Inner {
     author: Arc<Author>,
     counts: Mutex<BTreeMap<Counted, u64>>,
     listings: Arc<Listings>,
+    /// The ids that a current view lacked too, as after a restore. No listing waits for them again.
+    nameless: Mutex<BTreeSet<Id>>,
     refused: Notify,
     stopped: CancellationToken,
 }
@@ -66,6 +69,7 @@ impl Audit {
             library: Library::open(net, member, data, memory).await?,
             counts: Mutex::default(),
             listings: Arc::default(),
+            nameless: Mutex::default(),
             refused: Notify::new(),
             stopped: CancellationToken::new(),
         }));
@@ -263,11 +267,33 @@ impl Audit {
     async fn list_copies(&self, asked: ListAudit) -> Answer<AuditPage> {
         // For each page, since another voter may have given the one before.
         let library = self.fetch_all_committed().await?;
-        let (copies, names) = (library.copies(), Names::of(&library.member.view()));
-        let listings = self.0.listings.clone();
-        let page =
-            library.disk.run(Queue::Reads, move || list::page(&copies, &names, asked, &listings));
-        page.await.map_err(|error| error.to_string())
+        let (copies, listings) = (library.copies(), self.0.listings.clone());
+        self.with_names(move |naming| list::page(&copies, naming, asked.clone(), &listings)).await
+    }
+
+    /// Lists again if the view was too old to name all that the page shows.
+    async fn with_names<T: Send + 'static>(
+        &self,
+        list: impl Fn(&mut Naming) -> io::Result<T> + Clone + Send + 'static,
+    ) -> Answer<T> {
+        let Library { member, disk, .. } = &self.0.library;
+        loop {
+            let (names, list) = (Names::of(&member.view()), list.clone());
+            let listed = disk.run(Queue::Reads, move || {
+                let mut naming = Naming::new(&names);
+                list(&mut naming).map(|page| (page, naming.unnamed))
+            });
+            let (page, mut unnamed) = listed.await.map_err(|error| error.to_string())?;
+            unnamed.retain(|id| !self.0.nameless.lock().contains(id));
+            if unnamed.is_empty() {
+                return Ok(page);
+            }
+            let names_all = |view: &ClusterView| unnamed.iter().all(|id| id.is_in(view));
+            // The audit must be readable while control does not answer, if only with ids.
+            let view = member.view_showing_or_current(names_all).await;
+            let Ok(view) = view else { return Ok(page) };
+            self.0.nameless.lock().extend(unnamed.into_iter().filter(|id| !id.is_in(&view)));
+        }
     }
 
     async fn read_chunks_in_copies(&self, asked: ListReadChunks) -> Answer<ReadChunks> {
@@ -279,9 +305,8 @@ impl Audit {
 
     async fn newest_copies(&self, asked: NewestAudit) -> Answer<Vec<AuditLine>> {
         let library = self.fetch_all_committed().await?;
-        let (copies, names) = (library.copies(), Names::of(&library.member.view()));
-        let lines = library.disk.run(Queue::Reads, move || list::newest(&copies, &names, &asked));
-        lines.await.map_err(|error| error.to_string())
+        let copies = library.copies();
+        self.with_names(move |naming| list::newest(&copies, naming, &asked)).await
     }
 
     async fn verify(&self, asked: VerifyAudit) -> Result<AuditReport, KeyError> {

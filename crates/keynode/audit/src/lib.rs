@@ -19,6 +19,7 @@ mod proof;
 mod recovery;
 mod reserve;
 mod unlabelled;
+mod unnamed;
 mod verify;
 
 pub use archive::Archive;

@@ -17,6 +17,7 @@ use crate::author::SHARES_PER_ENTRY;
 use crate::copy::ChainCopy;
 use crate::entry::{Entry, Event, Share};
 use crate::listed::{ListedReads, Listings};
+use crate::unnamed::Naming;
 use keyfall_evidence::chain::{Label, Walk};
 
 const MAX_LINES: usize = 10_000;
@@ -45,10 +46,12 @@ impl<'a> Found<'a> {
         (self.entry.time, self.label.number, self.chain)
     }
 
-    fn lines(mut self, names: &Names, shows: impl FnMut(&Share) -> bool) -> Vec<AuditLine> {
+    fn lines(mut self, naming: &mut Naming, shows: impl FnMut(&Share) -> bool) -> Vec<AuditLine> {
         if let Event::Shares(shares) = &mut self.entry.event {
             shares.retain(shows);
         }
+        naming.note(self.label.tenant, &self.entry);
+        let names = naming.names;
         let name = |id| names.tenants.get(&id).map_or_else(|| format!("{id}"), String::clone);
         let place = |line| AuditLine {
             tenant: self.label.tenant.map(name),
@@ -182,7 +185,7 @@ fn recall(
 /// A read is shown where it is first found.
 pub(crate) fn page(
     copies: &[Arc<ChainCopy>],
-    names: &Names,
+    naming: &mut Naming,
     asked: ListAudit,
     listings: &Listings,
 ) -> io::Result<AuditPage> {
@@ -200,7 +203,7 @@ pub(crate) fn page(
         if listed.is_none() && !found.entry.shares().is_empty() {
             listed = Some(recall(copies, tenant, &cursor)?);
         }
-        let new = found.lines(names, |share| listed.as_mut().is_none_or(|it| it.insert(share)));
+        let new = found.lines(naming, |share| listed.as_mut().is_none_or(|it| it.insert(share)));
         chunks += new.iter().map(|line| line.chunks.len()).sum::<usize>();
         detail_bytes += new.iter().map(|line| line.detail.len()).sum::<usize>();
         lines.extend(new);
@@ -268,17 +271,17 @@ fn newer_reads(copies: &[Arc<ChainCopy>], asked: &NewestAudit) -> io::Result<Vec
 /// A read is shown where it is last found. The last entry is whole, even if that passes the limit.
 pub(crate) fn newest(
     copies: &[Arc<ChainCopy>],
-    names: &Names,
+    naming: &mut Naming,
     asked: &NewestAudit,
 ) -> io::Result<Vec<AuditLine>> {
     let (limit, shown) = ((asked.limit as usize).clamp(1, MAX_NEWEST), newer_reads(copies, asked)?);
-    let lines_of = |found: Found, listed: &mut ListedReads| {
+    let mut lines_of = |found: Found, listed: &mut ListedReads| {
         let is_new = |share: &Share| {
             !asked.filter.orders_only
                 && !shown.iter().any(|it| it.has(share))
                 && listed.insert(share)
         };
-        let mut lines = found.lines(names, is_new);
+        let mut lines = found.lines(naming, is_new);
         lines.retain(|line| asked.filter.passes(line));
         lines
     };
