@@ -158,11 +158,19 @@ pub async fn close_audit(caller: Caller) -> Answer<ClosedAudit> {
         up.map(|(id, _)| caller.node.net.call(id, CloseChain, RECORD_TIMEOUT)).collect();
     // A node that does not answer begins a new chain once it finds its own archived.
     let open_chains = join_all(calls).await.into_iter().flatten().flatten().collect();
-    Ok(Json(ClosedAudit { open_chains, names: Names::of(&view) }))
+    Ok(Json(ClosedAudit { open_chains, names: current_names(&caller).await? }))
 }
 
 pub async fn audit_names(caller: Caller) -> Answer<Names> {
-    Ok(Json(Names::of(&caller.member()?.view())))
+    current_names(&caller).await.map(Json)
+}
+
+/// This node's view may lack a tenant that the audit has already. If control does not confirm the
+/// view, it serves as it is, since an archive may be what frees control's disks.
+async fn current_names(caller: &Caller) -> Result<Names, ApiError> {
+    let member = caller.member()?;
+    let view = member.view_showing_or_current(|_| false).await;
+    Ok(Names::of(&view.unwrap_or_else(|_| member.view())))
 }
 
 pub async fn archived_chains(caller: Caller) -> Answer<Vec<ChainHead>> {
