@@ -81,23 +81,46 @@ def test_a_slow_download_holds_the_memory_of_one_chunk(tenant: Tenant, s3: S3Cli
         assert all(pool.map(lambda response: response.read() == body, unread))
 
 
+def begin(
+    stack: ExitStack, tenant: Tenant, method: str, path: str, headers: raw.Headers
+) -> http.client.HTTPConnection:
+    connection = stack.enter_context(closing(raw.connect(tenant)))
+    connection.request(method, path, headers=raw.sign(tenant, method, path, headers))
+    return connection
+
+
+def fill_buffers(stack: ExitStack, tenant: Tenant) -> list[http.client.HTTPConnection]:
+    """Begins uploads that hold all of the tenant's 25 MiB."""
+    expect = {"Expect": "100-continue"}
+    hogs = [
+        begin(stack, tenant, "PUT", "/data/hog", {"Content-Length": str(size * MIB), **expect})
+        for size in [4] * 6 + [1]
+    ]
+    assert all(b"100 Continue" in hog.sock.recv(100) for hog in hogs)
+    return hogs
+
+
+@pytest.mark.usefixtures("s3")
+def test_a_listing_that_waits_for_memory_ends_with_its_access_key(tenant: Tenant) -> None:
+    """The revocation ends the uploads too, and so frees the memory."""
+    second = tenant.with_new_key()
+    with ExitStack() as stack:
+        fill_buffers(stack, second)
+        listing = begin(stack, second, "GET", "/data", {})
+        time.sleep(0.3)
+        tenant.cluster.admin("access-key", "revoke", tenant.name, second.access_key, "--yes")
+        # On a slow machine the listing gives up first.
+        assert code_of(listing) in {"InvalidAccessKeyId", "SlowDown"}
+
+
 def test_more_copies_than_fit_in_memory_take_turns(tenant: Tenant, s3: S3Client) -> None:
     """None may hold the memory for its writes while it waits for that for its reads."""
     s3.put_object(Bucket="data", Key="source", Body=os.urandom(MIB))
 
     with ExitStack() as stack:
-
-        def begin(key: str, headers: raw.Headers) -> http.client.HTTPConnection:
-            connection = stack.enter_context(closing(raw.connect(tenant)))
-            connection.request("PUT", key, headers=raw.sign(tenant, "PUT", key, headers))
-            return connection
-
-        hogs = [
-            begin("/data/hog", {"Content-Length": str(size * MIB), "Expect": "100-continue"})
-            for size in [4] * 6 + [1]
-        ]
-        assert all(b"100 Continue" in hog.sock.recv(100) for hog in hogs)
-        copies = [begin(f"/data/{n}", {"X-Amz-Copy-Source": "data/source"}) for n in range(30)]
+        hogs = fill_buffers(stack, tenant)
+        source = {"X-Amz-Copy-Source": "data/source"}
+        copies = [begin(stack, tenant, "PUT", f"/data/{n}", source) for n in range(30)]
         time.sleep(0.3)
         for hog in hogs:
             hog.close()

@@ -161,6 +161,7 @@ impl Caller {
         let (step, list) =
             (Step::Page { entries: listing.limit }, pin!(self.backend.list(listing)));
         let mut entries = self.backend.turns.take(self.tenant, &self.exchange, step, list).await?;
+        self.confirm_access().await?;
         let truncated = entries.len() > size.into();
         entries.truncate(size.into());
         Ok(Page { size: size.into(), entries, truncated, memory })

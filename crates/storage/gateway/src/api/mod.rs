@@ -101,7 +101,7 @@ impl Caller {
         }
     }
 
-    /// A body may take any time, and the access key may have been revoked meanwhile.
+    /// A body or a wait in a queue may take long, and the access key may have been revoked meanwhile.
     async fn confirm_access(&self) -> S3Result {
         self.confirm_access_within(LEASE_PATIENCE).await
     }
@@ -152,7 +152,8 @@ impl Caller {
 
     pub async fn buffers(&self, bytes: u64) -> S3Result<Share> {
         let Backend { turns, buffers, .. } = &*self.backend;
-        turns.take_buffers(self.tenant, &self.exchange, buffers, bytes).await
+        let share = turns.take_buffers(self.tenant, &self.exchange, buffers, bytes).await?;
+        self.confirm_access().await.map(|()| share)
     }
 
     /// A version that is an object. A delete marker is an error.
