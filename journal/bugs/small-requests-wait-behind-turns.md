@@ -52,4 +52,7 @@ With 16 s for buffers, 500 downloads ran for 25 s, once. The median small read t
 
 `large-downloads_starve_other_tenants` holds: the quiet median went from 3.4 to 9.5.
 
+A second, model-run test used two cores at a load average of 12 to 315. Beside a quiet tenant, 100 downloads ran at 205 / 89 / 50 a second, against 158 / 137 / 112 before and 408 / 659 / 547 in 0.3.0. 300 ran at 211 / 178 / 324, against 203 / 161 / 201 and 362 / 724 / 614. So the fix's own cost is within the noise, but the turns' is not.
+It also found a second cost. Stalled uploads now outwait the queue and take all of their tenant's buffers, where they used to be refused. That tenant's downloads fell from 120 a second to 11 until they left. Other tenants were unharmed.
+
 **Tests.** `a_tenants_small_requests_do_not_wait_behind_its_listings` and `listings_that_fill_the_buffers_behind_turns_are_queued_and_let_small_requests_pass` had a p99 of 582 and 1,152 ms while a wait for a turn counted as work.

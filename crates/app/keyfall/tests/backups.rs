@@ -184,6 +184,15 @@ async fn a_waiver_of_the_backup_neither_fails_a_job_nor_is_lost_beside_an_open_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_does_not_stop_for_a_job_that_waits_for_a_backup() {
+    let (cluster, _, nodes) = with_an_object().await;
+    create(&cluster, "disk", &nodes[0]);
+    let (code, said) = cluster.try_run("key rekey acme --yes");
+    assert!(code == 3 && said.contains("[backup-needed]"), "{said}");
+    cluster.run("tenant delete acme --yes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_root_key_is_lost_gets_a_new_one_and_fetches_the_keys_again() {
     let (cluster, s3, nodes) = with_an_object().await;
     for node in &nodes {

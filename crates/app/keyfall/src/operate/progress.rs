@@ -78,9 +78,11 @@ fn unknown_bytes(status: &TenantStatus) -> u64 {
     (status.bytes_done + status.bytes_left) / u64::from(known) * u64::from(status.nodes_unknown)
 }
 
-/// That wait would never end in a script whose next step updates the backup.
+/// That wait would never end in a script whose next step updates the backup. A deletion ends it,
+/// since nothing is left to rewrite.
 pub fn refuse_if_backup_is_needed(status: &TenantStatus) -> Result<()> {
-    let Some(wait) = status.blockers.iter().find(|it| it.kind == Blocker::BACKUP_NEEDED) else {
+    let wait = status.blockers.iter().find(|it| it.kind == Blocker::BACKUP_NEEDED);
+    let Some(wait) = wait.filter(|_| status.deletion.is_none()) else {
         return Ok(());
     };
     Err(exit::not_safe_yet(output::plain(&format!(

@@ -220,7 +220,7 @@ pub fn details(s: &TenantStatus) -> Vec<String> {
     );
     lines.extend(s.rekey_after_s.map(|age| {
         format!(
-            "Routine jobs replace each key before it is {} old",
+            "A standing order asks for a routine job before each key is {} old",
             duration(Duration::from_secs(age))
         )
     }));

@@ -125,6 +125,7 @@ fn an_evicted_node_is_resumed_with_the_disk_that_is_down_for_want_of_its_sealing
     let start = world.state.view.nodes[&NodeId(disks[1])].start;
     world.apply(Command::CatalogsErased((NodeId(disks[1]), start))).unwrap();
     disks[1..].iter().for_each(|id| world.kill(*id));
+    assert!(world.state.view.condition(NodeId(disks[1])).has_erased_all);
     world.change_node(node, NodeChange::Resume).unwrap();
     assert!(!world.state.view.condition(NodeId(disks[1])).has_erased_all);
     assert_eq!(disks.map(|id| world.state.members[&NodeId(id)].stays_out), [false; 3]);

@@ -143,3 +143,15 @@ fn an_overlap_is_whole_though_control_knows_the_gateways_time_only_roughly() {
     rotate(&mut world, HOUR).unwrap();
     assert_eq!(world.state.view.succession_of("KEY").unwrap().ends_at, world.now.plus(HOUR));
 }
+
+#[test]
+fn a_use_under_fast_clocks_before_a_rotation_is_no_use_in_its_overlap() {
+    let mut world = World::new(3);
+    let right = world.now;
+    world.now = right.plus(HOUR * 24);
+    world.apply(Command::KeysUsed(vec!["KEY".into()])).unwrap();
+    world.now = right;
+    rotate(&mut world, HOUR).unwrap();
+    let uses = overlaps(&world.state, TENANT, world.now).map(|it| it.in_use);
+    assert_eq!(Vec::from_iter(uses), [false]);
+}

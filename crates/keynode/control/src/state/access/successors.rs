@@ -99,6 +99,10 @@ impl Access {
         successions.retain(|old, _| cx.view.access_keys.contains_key(old));
         for old in Vec::from_iter(self.access_keys_to_replace(cx.view, cx.clock, tenant).cloned()) {
             let NewSuccessor { access_key: successor, salt } = successors[&old].clone();
+            // A use that was dated by fast clocks must not pass for one in the overlap.
+            if let Some(at) = self.key_uses.get_mut(&old) {
+                *at = cx.clock.now().min(*at);
+            }
             let rights = cx.view.access_keys[&old].rights.clone();
             let successor = (!rights.imports()).then_some(successor);
             if let Some(id) = successor.clone() {
