@@ -25,6 +25,6 @@ A chunk that is ruined, or whose key is lost, still ends the refill in doubt. Mo
 
 **The price.** The member does not count in that group meanwhile. A group of copies still has two witnesses, so other tenants' jobs end. By the code, a coded group that is left with fewer than `safe` holds up their jobs until the wait ends.
 
-A block that never reads again cannot be told from one that will. That wait ends when the object is deleted, or when its holder is told to leave. Where five other disks can take groups, a move takes over after 30 s, as for any slow refill. `node list` shows `fill-failing`, with the chunk and its holder. A group without a majority of witnesses does not wait, since it takes no writes and could not move off the bad disk.
+A block that never reads again cannot be told from one that will. That wait ends when the object is deleted, or when its holder is told to leave. Where five other disks can take groups, a move takes over after 30 s, as for any slow refill, if it [keeps the zones apart](waiting-refill-crowds-a-zone.md). `status` shows `repair-waits` and `node list` shows `fill-failing`, with the chunk and its holder. A group without a majority of witnesses does not wait, since it takes no writes and could not move off the bad disk.
 
 **Tests.** `rule_10_a_refill_waits_for_a_chunk_that_a_member_cannot_read_for_now` failed P1 before the fix. The other scenarios in `refills.rs` walk each way out of the wait. `rule_10_a_refill_waits_while_no_key_node_gives_the_key_to_decode_with` and `rule_11_a_refill_beside_a_rollback_waits_for_a_member_that_is_down_or_else_abandoned` have the other causes.

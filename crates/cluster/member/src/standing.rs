@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyfall_proto::control::{NodeLoad, SweepProgress};
-use keyfall_proto::standing::{Standing, Work};
+use keyfall_proto::standing::{AWAITS_SOURCE, Standing, Work};
 use keyfall_proto::view::{ClusterView, by_node};
 use keyfall_types::{GroupId, NodeId, Revision, TenantId, Timestamp, WholeNode};
 use tokio::sync::watch;
@@ -294,10 +294,13 @@ impl Shared {
         let attends_since = *self.attends_since.borrow();
         let mut reports = self.reports.lock();
         reports.fill_failures.retain(|_, failure| failure.last.elapsed() < FAILURE_REMEMBERED);
-        let mut failures = reports.fill_failures.iter();
-        let failure = failures.find(|(_, failure)| failure.last - failure.first >= STALL);
-        let failure = failure.map(|(id, failure)| format!("group {id}: {}", failure.cause));
+        let failures = reports.fill_failures.iter().filter(|(_, it)| it.last - it.first >= STALL);
+        let failures = failures.map(|(id, failure)| format!("group {id}: {}", failure.cause));
         let is_nearly_full = reports.is_nearly_full && !reports.troubles.contains_key(&Work::Space);
+        // Control hears one cause, and a wait for a source must not hide this node's own.
+        let fill_failure = failures
+            .chain(is_nearly_full.then(|| NEARLY_FULL.into()))
+            .min_by_key(|cause| cause.contains(AWAITS_SOURCE));
         let mut standing = Standing {
             troubles: reports.troubles.clone(),
             replicas_waiting: reports.replicas_waiting,
@@ -310,7 +313,7 @@ impl Shared {
             segments_depth: self.volumes.as_ref().and_then(crate::Volumes::segments_depth),
             place: self.volumes.as_ref().and_then(crate::Volumes::place),
             capacity_bytes: load.stored_bytes + load.free_bytes,
-            fill_failure: failure.or_else(|| is_nearly_full.then(|| NEARLY_FULL.into())),
+            fill_failure,
             ..Standing::default()
         };
         // It harms no data, so it must not get the node evicted.

@@ -5,6 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_types::{FormatVersion, GroupId, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
+/// A fill's failure has these words if the fault is its source's, so that no other target would do better.
+pub const AWAITS_SOURCE: &str = "waits, since";
+
 /// Something that a running node may be unable to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -115,6 +118,11 @@ pub struct Standing {
 impl Standing {
     pub fn is_full(&self) -> bool {
         self.troubles.contains_key(&Work::Space)
+    }
+
+    /// A refill that waits for a source says nothing against this node.
+    pub fn fails_to_fill(&self) -> bool {
+        self.fill_failure.as_ref().is_some_and(|cause| !cause.contains(AWAITS_SOURCE))
     }
 
     /// A full disk is no sickness, whatever else it stops: evicting the node would only fill others.

@@ -42,6 +42,7 @@ use keyfall_member::Member;
 use keyfall_net::{Net, RpcError};
 use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::ControlError;
+use keyfall_proto::standing::AWAITS_SOURCE;
 use keyfall_proto::store::StoreError;
 use keyfall_sched::Class;
 use keyfall_store::Store;
@@ -70,9 +71,9 @@ enum RepairError {
     Disk(#[from] std::io::Error),
     #[error("too few of the group's members answered")]
     TooFewWitnesses,
-    #[error("node {0} has segments that it cannot read yet; check its disk")]
+    #[error("it {AWAITS_SOURCE} node {0} has segments that it cannot read yet; check its disk")]
     UnreadSegments(NodeId),
-    #[error("chunk {0} waits, since {1}")]
+    #[error("chunk {0} {AWAITS_SOURCE} {1}")]
     Awaited(ChunkId, obtain::Awaited),
     #[error("two copies of chunk {0} differ, and its range cannot yet say which is forged")]
     Disputed(ChunkId),

@@ -49,6 +49,8 @@ struct Planning {
     view: ClusterView,
     shares: BTreeMap<NodeId, u64>,
     without_room: BTreeSet<NodeId>,
+    /// A fill's failure is in the node's standing, and so comes and goes with no change of the view.
+    able_to_fill: BTreeSet<NodeId>,
     stalls: Stalls,
     at: Option<Instant>,
 }
@@ -241,10 +243,13 @@ impl Service {
         // Time alone matters only to moves, refills and nodes that are down or sick.
         let (shares, without_room) =
             (planner::shares(&state), planner::without_room(&state, &loads));
+        let disks = state.view.staying_disks().map(|(id, _)| id);
+        let able_to_fill = BTreeSet::from_iter(disks.filter(|id| planner::can_fill(&state, *id)));
         if unchanged
             && earlier.is_empty()
             && !planner::awaits_coded_groups(&state)
             && without_room == planning.lock().without_room
+            && able_to_fill == planning.lock().able_to_fill
             && state.view.degraded_groups().next().is_none()
             && !planner::has_work_for_deputies(&state)
             && state.view.staying_storage().all(|(id, _)| state.view.is_fit(id))
@@ -256,8 +261,8 @@ impl Service {
         let elapsed = planning.lock().at.map_or(Duration::ZERO, |at| now - at);
         let stalls = earlier.after(elapsed, &state.view, &loads);
         let timings = Timings { renewals, stalls: stalls.clone(), now };
-        let planned =
-            Planning { view: state.view.clone(), shares, without_room, stalls, at: Some(now) };
+        let (view, at) = (state.view.clone(), Some(now));
+        let planned = Planning { view, shares, without_room, able_to_fill, stalls, at };
         let steps = self.replica.compute(move || planner::plan(&state, &timings, &loads)).await;
         if !steps.is_empty() {
             self.commit(Command::Plan(steps)).await?;

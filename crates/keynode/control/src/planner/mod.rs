@@ -91,7 +91,7 @@ pub fn can_fill(state: &State, node: NodeId) -> bool {
     let standing = state.members[&node].standing.as_ref();
     state.view.has_space(node)
         && !state.view.condition(node).catalog_only
-        && standing.is_none_or(|standing| standing.fill_failure.is_none())
+        && standing.is_none_or(|standing| !standing.fails_to_fill())
 }
 
 /// A group takes no writes while it moves, so a move that cannot finish must not linger. Nor does

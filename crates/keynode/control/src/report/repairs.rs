@@ -42,6 +42,7 @@ impl Reporter {
         let mut problems = Vec::from_iter(self.widespread_outage(&outages));
         problems.extend(self.groups_without_source());
         problems.extend(self.groups_without_target(&outages));
+        problems.extend(self.waiting_refills());
         problems.extend(self.chunks_left_behind());
         problems.extend(self.waiting_evictions(&outages));
         problems.extend(self.waiting_jobs());
@@ -115,6 +116,14 @@ impl Reporter {
              `keyfall node add`."
         );
         Some(Blocker::new("repair-waits", advice))
+    }
+
+    fn waiting_refills(&self) -> Vec<Blocker> {
+        let members = self.state.view.groups.values().flat_map(|group| group.members);
+        let refilling = BTreeSet::from_iter(members.filter(|it| !it.filled).map(|it| it.node));
+        let up = refilling.into_iter().filter(|node| !self.seems_down(*node));
+        let causes = up.filter_map(|node| self.fill_failure(node)).take(MOST_LISTED);
+        causes.map(|cause| waiting("repair-waits", "This node's refill waits", cause)).collect()
     }
 
     fn chunks_left_behind(&self) -> Vec<Blocker> {

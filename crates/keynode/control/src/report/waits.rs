@@ -55,7 +55,7 @@ impl Reporter {
         known.filter_map(why).collect()
     }
 
-    fn fill_failure(&self, node: NodeId) -> Option<Blocker> {
+    pub(super) fn fill_failure(&self, node: NodeId) -> Option<Blocker> {
         let cause = self.state.members[&node].standing.as_ref()?.fill_failure.as_ref()?;
         let cause = self.quote_node(cause, "a group");
         let advice = format!("It cannot fetch {cause}. Mend that; the cluster goes on trying.");

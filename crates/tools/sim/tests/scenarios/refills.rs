@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::operator::{ListNodes, NodeChange};
+use keyfall_proto::operator::{GetClusterStatus, ListNodes, NodeChange};
 use keyfall_proto::view::Code;
 use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET, Shape, until};
 use keyfall_sim::{operator, simulate};
@@ -25,7 +25,11 @@ struct Refill {
 
 impl Refill {
     async fn new(code: Code, nodes: u32) -> Self {
-        let mut shape = Shape::of(nodes);
+        Self::shaped(code, Shape::of(nodes)).await
+    }
+
+    /// No other storage node is in the emptied one's zone.
+    async fn shaped(code: Code, mut shape: Shape) -> Self {
         shape.settings.code = code;
         let (scene, object) = (Scene::shaped(shape).await, name(PLAIN_BUCKET, "key"));
         scene.put_off_evictions().await;
@@ -38,6 +42,9 @@ impl Refill {
         let mut holders = scene.placement(chunk.group).0;
         holders.iter().for_each(|node| node.storage().unwrap().store.seal(first_key()));
         sleep(LONG / 100).await;
+        holders.sort_by_key(|node| {
+            scene.cluster.zone_around(node.id).iter().filter(|it| !it.is_key_node()).count()
+        });
         let (missed, emptied) = (holders.split_off(code.safe()), holders.remove(0));
         Self { scene, chunk, emptied, holders, missed }
     }
@@ -133,6 +140,11 @@ fn a_refill_that_waits_is_named_and_holds_up_no_write_and_no_other_tenants_job()
         let blockers = Vec::from_iter(nodes.into_iter().flat_map(|node| node.blockers));
         let holder = format!("node {} cannot supply", refill.holders[0].id);
         assert!(blockers.iter().any(|it| it.advice.contains(&holder)), "{blockers:?}");
+        let mut problems = operator::ask(cluster, GetClusterStatus).await.unwrap().problems;
+        problems.retain(|it| it.kind == "repair-waits");
+        let [problem] = &problems[..] else { panic!("{problems:?}") };
+        assert_eq!(problem.node, Some(refill.emptied.name()));
+        assert!(problem.advice.contains(&holder), "{problem:?}");
 
         for key in 0..20 {
             scene.put(&name(PLAIN_BUCKET, &key.to_string())).await;
@@ -179,6 +191,42 @@ fn in_a_larger_cluster_a_move_ends_the_wait_and_the_chunk_follows_once_it_can_be
         assert!(until(LONG * 2, has_moved).await);
         holders[0].drive.lock().files.end_failures();
         scene.come_to_rest().await;
+    });
+}
+
+#[test]
+fn a_refill_that_waits_gives_no_group_to_a_zone_that_has_a_shard_of_it() {
+    simulate(async {
+        let refill =
+            Refill::shaped(Code::FourPlusTwo, Shape { zones: Some(6), ..Shape::of(7) }).await;
+        refill.holders[..2].iter().for_each(|node| refill.fail_reads(node));
+        refill.begin().await;
+        sleep(LONG * 2).await;
+        refill.assert_waits().await;
+        refill.assert_ends_with_the_chunk().await;
+    });
+}
+
+#[test]
+fn a_node_gets_its_share_back_once_its_fills_no_longer_fail() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        scene.come_to_rest().await;
+        let (node, control) = (&scene.nodes[0], &scene.cluster.control);
+        let held = || Vec::from_iter(control.view().groups_kept_on(node.id).map(|(id, _)| id));
+        let (share, member) = (held(), node.storage().unwrap().member);
+        let fail = || member.report_fill_failure(share[0], Some("no answer in time".into()));
+        fail();
+        sleep(LONG).await;
+        fail();
+        sleep(LONG / 8).await;
+        let step = |&group| scene.step_to_move(group, node.id, scene.placement(group).1[0].id);
+        scene.take_steps(share[..4].iter().map(step).collect()).await;
+        sleep(LONG / 2).await;
+        let left = held().len();
+        assert_eq!(left, share.len() - 4);
+        member.report_fill_failure(share[0], None);
+        eventually("a move back", || held().len() > left).await;
     });
 }
 
