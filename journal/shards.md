@@ -14,7 +14,7 @@ A node can leave a group and return to another seat while it still has its old s
 
 `Store::has`, a summary and a confirmation count only the shard of the node's own seat. So the survey, fills and comparisons needed no new rule for it. The old shard still serves readers and rebuilds.
 
-The new shard takes the old one's place, which is a drop. It is allowed if the witnesses and this node then have `safe` different shards, or as many as before, and never fewer than `needed`. We considered also counting the source of the new shard among those before. Two nodes that have swapped seats would then wait for each other for good.
+The new shard takes the old one's place, which is a drop. It is allowed if the witnesses and this node then have `safe` different shards, or as many as before, and never fewer than `needed`. A move's target [leaves out the member that it replaces](bugs/returning-node-refuses-its-shard.md). We considered also counting the source of the new shard among those before. Two nodes that have swapped seats would then wait for each other for good.
 
 ## Writes
 

@@ -189,6 +189,15 @@ pub fn may_drop(group: &Group, takers: &BTreeSet<NodeId>) -> bool {
     group.witnesses().filter(|node| takers.contains(node)).count() >= group.code().safe()
 }
 
+/// The witnesses that stay once this node has its seat, on whose shards it may count.
+///
+/// A move's target leaves out the member that it replaces. The new shard would otherwise seem to
+/// add nothing, and the target would become a witness without it (P1).
+pub fn fellow_witnesses(me: NodeId, group: &Group) -> impl Iterator<Item = NodeId> {
+    let replaced = group.moving.filter(|step| step.to == me).map(|step| step.from);
+    group.witnesses().filter(move |node| *node != me && Some(*node) != replaced)
+}
+
 /// Whether a node may give up `old`, the shard of a seat that it once had, for `new`. The witnesses
 /// have those in `elsewhere`. As with any drop, the chunk must stay safe, or else be no worse off.
 pub fn may_displace(old: ShardId, new: ShardId, elsewhere: &BTreeSet<ShardId>) -> bool {

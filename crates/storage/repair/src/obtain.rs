@@ -13,7 +13,7 @@ use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 
 use crate::copy::Answer;
-use crate::duty::may_displace;
+use crate::duty::{fellow_witnesses, may_displace};
 use crate::wire::Content;
 use crate::{QUICK_CALL, Repair, RepairError};
 
@@ -268,7 +268,7 @@ impl<'a> Obtainer<'a> {
             let held = self.repair.net.call(peer, call.clone(), QUICK_CALL).await.ok()?.ok()?;
             Some((self.group.shard_of(peer)?, held))
         };
-        let peers = self.repair.peers_among(self.group.witnesses());
+        let peers = self.repair.peers_among(fellow_witnesses(self.repair.net.me(), self.group));
         let answers =
             Vec::from_iter(join_all(peers.into_iter().map(ask)).await.into_iter().flatten());
         let kept = here.into_iter().enumerate().filter(|&(at, (chunk, (content, old)))| {

@@ -46,7 +46,7 @@ impl World<'_> {
             return true;
         }
         self.seen.insert("back in another seat");
-        let others = group.witnesses().filter(|it| *it != me && view.is_up(*it));
+        let others = duty::fellow_witnesses(me, group).filter(|it| view.is_up(*it));
         let holders = others.filter(|it| self.nodes[it].process.is_some() && self.has(*it, n));
         let elsewhere = holders.filter_map(|it| group.shard_of(it)).collect();
         duty::may_displace(self.shard(me, n), shard, &elsewhere)

@@ -716,3 +716,17 @@ async fn members_that_all_hold_other_seats_shards_get_their_own() {
     let has_its_own = |number| rig.repair(number).store.has(rig.id, shards[0].header.chunk.id);
     assert!((0..6).all(has_its_own), "open bug: shards-in-other-seats");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: unconfirmed-shards-end-a-move"]
+async fn a_move_to_a_returning_node_outlasts_witnesses_that_cannot_confirm_for_now() {
+    let mut rig = Rig::new(Code::FourPlusTwo).await;
+    let shards = rig.write(1, 1000).await;
+    rig.move_seat(0, SPARE).await.unwrap();
+    for number in [SPARE, 1, 2] {
+        rig.repair(number).net.handle(|_, _: ConfirmCopies| async { Err(StoreError::Busy) });
+    }
+    let has_ended = rig.move_seat(3, 0).await.is_ok();
+    let has_its_own = rig.held(0, &shards[0]).await.as_ref() == Some(&shards[3]);
+    assert!(!has_ended || has_its_own, "open bug: unconfirmed-shards-end-a-move");
+}

@@ -1,8 +1,12 @@
-//! Reads of a chunk that its group has moved on without.
+//! When a group moves on without a chunk, and how that chunk is read.
+
+use std::time::Duration;
 
 use keyfall_proto::operator::NodeChange;
+use keyfall_proto::view::Code;
 use keyfall_replicas::{Demand, ReplicaError};
-use keyfall_sim::cluster::{Crash, PLAIN_BUCKET};
+use keyfall_sim::cluster::{Crash, Node, PLAIN_BUCKET, Shape};
+use keyfall_sim::oracle::Copies;
 use keyfall_sim::{operator, simulate};
 
 use crate::scene::{LONG, Scene, eventually, has, lose, name, rot, tenant};
@@ -40,4 +44,42 @@ fn a_chunk_that_a_move_left_behind_is_read_as_soon_as_its_node_is_back() {
             assert!(!scene.placement(chunk.group).0.iter().any(|node| has(node, &chunk)));
         });
     }
+}
+
+#[test]
+fn rule_10_a_move_gives_a_returning_node_its_new_shard_while_its_old_seat_is_down() {
+    simulate(async {
+        for code in [Code::FourPlusTwo, Code::ThreePlusThree] {
+            let mut shape = Shape::of(7);
+            shape.settings.code = code;
+            let (scene, object) = (Scene::shaped(shape).await, name(PLAIN_BUCKET, "key"));
+            scene.put_off_evictions().await;
+            scene.clients.put(&scene.gateway(), &object, 2, false).await.unwrap();
+            let (cluster, chunk) = (&scene.cluster, scene.chunks_of(&object).await[0]);
+            assert_eq!(Code::of_group(chunk.group), code);
+            scene.come_to_rest().await;
+            let (members, others) = scene.placement(chunk.group);
+            let (returning, source, heir) = (&members[0], &members[1], &others[0]);
+            let move_seat = async |from: &Node, to: &Node| {
+                scene.take_steps(vec![scene.step_to_move(chunk.group, from.id, to.id)]).await;
+                let has_moved = || cluster.control.view().groups[&chunk.group].has_member(to.id);
+                eventually("the move", has_moved).await;
+            };
+
+            // The node cannot hand its old shard over before the chunk ceases to be safe.
+            cluster.network.watch(|it| LONG * u32::from(it.method == "repair.offer"));
+            move_seat(returning, heir).await;
+            let down =
+                Vec::from_iter(members[2..][..code.seats() - code.safe()].iter().chain([heir]));
+            down.iter().for_each(|node| node.crash(cluster, Crash::Kill));
+            assert!(returning.storage().unwrap().store.entry(chunk.group, chunk.id).is_some());
+            move_seat(source, returning).await;
+            let copies = Copies::of(cluster);
+            assert!(copies.is_kept(cluster, returning.id, &chunk), "{code}");
+
+            cluster.network.watch(|_| Duration::ZERO);
+            down.iter().for_each(|node| node.start(cluster));
+            scene.come_to_rest().await;
+        }
+    });
 }
