@@ -211,3 +211,24 @@ This is one turn of `MANY=300 OBJECTS=50000 bench/commands imports`, so its firs
 `migrate` took 0.05, 0.24 and 0.13 s for the tests' clusters of formats 3, 4 and 5. It rewrites no segment or catalog, so no larger input was tried.
 
 Not timed: the page's drawing in a browser, HAProxy itself, and `incident open` for a key node or a backup.
+
+## The release against 0.3.0
+
+`bench/everyday` ran on 32 quiet cores, by turns, with 16 codegen units and no LTO for both. The new build has the code of a4b5b798. No request failed, and no answer was wrong.
+
+| Three runs each, in order | 0.3.0 | 0.4.0 | Medians |
+|---|---|---|---|
+| Fixed rate: p99, ms | 7.7 / 7.8 / 8.4 | 8.1 / 6.5 / 7.4 | 5% better |
+| Its CPU, us | 1,427 / 1,410 / 1,321 | 1,438 / 1,321 / 1,387 | 2% less |
+| GET 4 KiB, a second | 28,313 / 30,197 / 29,798 | 30,875 / 33,706 / 30,256 | 4% more |
+| Its CPU | 348 / 328 / 331 | 322 / 295 / 328 | 3% less |
+| PUT 4 KiB | 7,542 / 8,957 / 7,509 | 8,013 / 8,939 / 8,196 | 9% more |
+| Its CPU | 1,459 / 1,242 / 1,485 | 1,357 / 1,240 / 1,344 | 8% less |
+| Mixed sizes | 5,918 / 7,828 / 6,636 | 7,133 / 7,638 / 7,061 | 7% more |
+| Their CPU | 1,618 / 1,277 / 1,476 | 1,347 / 1,288 / 1,381 | 9% less |
+| Revoke, ms | 87 / 73 / 70 | 75 / 61 / 63 | 14% shorter |
+| The job on 9 GB, s | 20.7 / 22.5 / 28.4 | 20.8 / 20.0 / 20.0 | 11% shorter |
+| Worst read p99 during it, ms | 68 / 47 / 117 | 16 / 52 / 50 | 26% better |
+| Worst write p99 | 98 / 74 / 377 | 76 / 72 / 70 | 27% better |
+
+No median is worse, but few gains are larger than the spread of 0.3.0's runs.
