@@ -244,3 +244,23 @@ None of those rounds drew `kill-beside-dead` or `power-cut`.
 Of the 144 external scripts for earlier bugs, 135 held after the first merge. `store-evicting_three_refuses_reads` showed [a regression](bugs/evicting-three-refuses-reads.md), and `stress-mass_start_never_gets_view` was not set up under the load. Both hold on 13e44177.
 `known-two_short_rollbacks` reads the file `member`, and holds once it reads `superblock`. Six start this release on data of format 1, which now needs `keyfall migrate`. Of those, `operator-restore_after_old_release_reuses_version` holds with that step added.
 The other five have no replacement yet: `known-certificate_says_names_sealed`, `leads-delete_without_lease_ends_old_retention`, `operator-eviction_hangs_during_upgrade`, `operator-resume_admits_old_release` and `power-cut_leaves_clear_catalog_for_good`.
+
+## Before release 0.4.0
+
+The last checks had the code of a4b5b798, without LTO. **They ran all at once, at a load average of 110 to 210 on 32 cores,** which was a mistake: most of them have time limits. None found lost data or a wrong answer.
+
+| Check | First try | The failed ones again, on a quieter machine |
+|---|---|---|
+| The fault run with copies, seeds 593452 to 593455 | Three passed. In the first, clients of healthy nodes waited 12 s, and 43 requests failed | Passed |
+| With 3+3, seeds 423871 to 423874 | Two passed. The first two failed in that way, with 58 and 225 requests | 423872 passed; 423871 is not recorded here |
+| The upgrade from 0.3.0 in mid-job, seed 654339 | No error, but waits of 3 s with no fault | Passed |
+| The external recorded load, extended for this release: each code, with and without clock faults | All ten held. In one, a search needed 40 times the usual limit of steps | |
+| The 281 external scripts for earlier bugs, of which 11 are adapted to new refusals | 273 held, six showed a fault, and two were not set up | Those six and one more held; the last is not recorded here |
+
+Two of the fault run's failures came in the same half minute, in separate clusters with different faults. That points at the machine, but a second try draws other timings, and does not prove it.
+
+Earlier builds of that day:
+
+- The recorded load held in 16 of 24 runs. It found [reads](bugs/step-back-hides-reads.md) and [overlaps](bugs/overlap-under-fast-clocks.md) under fast clocks, a disk that `node resume` skipped, and a tenant's id in the audit. After those fixes it held in six of six.
+- The simulation passed 1,380 fresh seeds, and then 2,098 of 2,100. Both failures were [one bug](bugs/returning-node-refuses-its-shard.md).
+- Of the external scripts, 278 held on a busy machine. The other three then held twice each.
