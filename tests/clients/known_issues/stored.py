@@ -38,13 +38,6 @@ def renew_and_migrate(lab: Lab) -> None:
     lab.order("migrate", "--dir", lab.directory)
 
 
-def run_in_format(lab: Lab, number: int) -> None:
-    """The previous format stays while the fourth voter has not run this release."""
-    unpack_and_renew(lab, number)
-    start_without_fourth_voter(lab)
-    require(lab.admin("status")["format"] == number, "the format has risen")
-
-
 def start_without_fourth_voter(lab: Lab) -> None:
     for name in (*VOTERS, *STORAGE):
         lab.dev("start", name, "--no-wait")

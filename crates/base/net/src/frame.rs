@@ -17,7 +17,7 @@ use crate::{Request, RpcError};
 
 /// The better first.
 pub(crate) const ALPN: [(&[u8], FormatVersion); 2] =
-    [(b"keyfall/7", FormatVersion::V7), (b"keyfall/6", FormatVersion::V6)];
+    [(b"keyfall/8", FormatVersion::V8), (b"keyfall/7", FormatVersion::V7)];
 pub(crate) const HEADER_BYTES: usize = 12;
 
 /// The largest encoded request or reply.

@@ -1,7 +1,7 @@
 //! How stored values and messages gain fields, though postcard has no field names.
 //!
-//! A new field takes `#[serde(default, with = "keyfall_types::since_v7")]`, and has no bytes in
-//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v7")]`.
+//! A new field takes `#[serde(default, with = "keyfall_types::since_v8")]`, and has no bytes in
+//! earlier versions. A new variant goes last, and takes `#[serde(with = "keyfall_types::only_v8")]`.
 //! A type that only travels in calls drops those marks once [`FormatVersion::OLDEST`] has the field.
 //! Postcard that is called outside this module reads and writes version 1, and fails on anything newer.
 
@@ -61,10 +61,11 @@ impl FormatVersion {
     pub const V5: Self = Self(5);
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
+    pub const V8: Self = Self(8);
     /// The earliest that this release runs. Data from before needs `keyfall migrate`.
-    pub const OLDEST: Self = Self::V6;
+    pub const OLDEST: Self = Self::V7;
     /// The latest that this release reads.
-    pub const NEWEST: Self = Self::V7;
+    pub const NEWEST: Self = Self::V8;
 
     /// Runs postcard calls in this version. Writing leaves newer fields out, and fails on a newer variant.
     pub fn coding<T>(self, code: impl FnOnce() -> T) -> T {
@@ -135,6 +136,11 @@ pub fn is_default_before_v7<T: Default + PartialEq>(value: &T) -> bool {
     CODING.get().version < FormatVersion::V7 && *value == T::default()
 }
 
+/// The same, for a field that version 8 adds.
+pub fn is_default_before_v8<T: Default + PartialEq>(value: &T) -> bool {
+    CODING.get().version < FormatVersion::V8 && *value == T::default()
+}
+
 fn is_before(version: u16, human_readable: bool) -> bool {
     !human_readable && CODING.get().version.0 < version
 }
@@ -203,12 +209,14 @@ pub mod with {
     pub type since_v5 = super::Since<5>;
     pub type since_v6 = super::Since<6>;
     pub type since_v7 = super::Since<7>;
+    pub type since_v8 = super::Since<8>;
     pub type only_v2 = super::Only<2>;
     pub type only_v3 = super::Only<3>;
     pub type only_v4 = super::Only<4>;
     pub type only_v5 = super::Only<5>;
     pub type only_v6 = super::Only<6>;
     pub type only_v7 = super::Only<7>;
+    pub type only_v8 = super::Only<8>;
 }
 
 #[cfg(test)]

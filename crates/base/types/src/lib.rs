@@ -14,7 +14,7 @@ pub use disks::{DiskId, WholeNode};
 pub use format::with::*;
 pub use format::{
     FormatVersion, from_marked, is_default_before_v5, is_default_before_v6, is_default_before_v7,
-    take_marked, to_marked,
+    is_default_before_v8, take_marked, to_marked,
 };
 pub use group_id::GroupId;
 pub use ids::*;

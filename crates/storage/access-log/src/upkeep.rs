@@ -11,7 +11,7 @@ use keyfall_net::Net;
 use keyfall_proto::access_log::{Extent, HEARTBEAT, LogSegmentId};
 use keyfall_proto::usage::SHEETS;
 use keyfall_proto::view::{ClusterView, Membership};
-use keyfall_types::{FormatVersion, NodeId, Revision, Start, TenantId};
+use keyfall_types::{NodeId, Revision, Start, TenantId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -155,7 +155,7 @@ impl Upkeep {
             };
             return self.holder.in_turn(erase).await;
         }
-        let expired = self.expire(view).await;
+        let expired = self.expire().await;
         let closed = self.close_finished(view, &entries).await;
         let purged = self.purge(view).await;
         let mut shortfall = Shortfall::default();
@@ -173,11 +173,9 @@ impl Upkeep {
         handed_over.and(expired).and(closed).and(purged)
     }
 
-    async fn expire(&mut self, view: &ClusterView) -> io::Result<()> {
+    async fn expire(&mut self) -> io::Result<()> {
         let most_bytes = self.holder.in_turn(Holder::most_bytes).await?;
-        // A reader of format 6 would take the note in a thinned file for a record, and show no gap.
-        let is_thinning =
-            view.format >= FormatVersion::V7 && self.shares.thin(&self.holder, most_bytes).await;
+        let is_thinning = self.shares.thin(&self.holder, most_bytes).await;
         let most_bytes = if is_thinning { u64::MAX } else { most_bytes };
         self.holder.in_turn(move |holder| holder.expire(most_bytes)).await
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use keyfall_admin::bodies::{Done, ErrorCode, NewIncident, WaiveSteps};
 use keyfall_proto::operator::{ClusterStatus, IncidentReport, StepState, StolenKind};
 use keyfall_proto::view::TheftStep;
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::Timestamp;
 use tokio::time::{Instant, sleep};
 
 use super::{Session, patiently};
@@ -187,12 +187,11 @@ fn report(incident: &IncidentReport, out: Output) -> Result<()> {
     })
 }
 
-/// There are none before format 7, or for a token that is limited to a tenant.
+/// There are none for a token that is limited to a tenant.
 pub async fn all_known(api: &Api) -> Result<Vec<IncidentReport>> {
     let is_forbidden = |Refused(error): &Refused| error.code == ErrorCode::Forbidden;
     match api.get::<ClusterStatus>("/status").await {
         Err(error) if error.downcast_ref().is_some_and(is_forbidden) => Ok(Vec::new()),
-        Ok(status) if status.format == FormatVersion::V6 => Ok(Vec::new()),
         status => status.and(list(api).await),
     }
 }

@@ -4,7 +4,6 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use keyfall_admin::bodies::{Done, Sweep, SweepAction, Which};
 use keyfall_proto::operator::ClusterStatus;
-use keyfall_types::FormatVersion;
 
 use super::{Session, TenantsArg, tenant_name};
 use crate::client::Api;
@@ -48,16 +47,7 @@ fn parse_rate(text: &str) -> Result<Rate, String> {
 
 pub(super) async fn waive_backup(api: &Api, tenants: Which) -> Result<()> {
     let waiver = Sweep { tenants, action: SweepAction::WithoutBackup, bytes_per_s: None };
-    let Err(refusal) = api.post::<Done>("/sweep", &waiver).await else { return Ok(()) };
-    // Format 6 has no such order, and no sweep waits there for the operator.
-    if !api.get::<ClusterStatus>("/status").await.is_ok_and(|it| it.format < FormatVersion::V7) {
-        return Err(refusal);
-    }
-    eprintln!(
-        "`--without-backup` has no effect until the upgrade has ended. Until then a sweep waits only \
-         while a voter is updating its backup."
-    );
-    Ok(())
+    api.post::<Done>("/sweep", &waiver).await.map(drop)
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {

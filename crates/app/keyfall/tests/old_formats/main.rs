@@ -4,7 +4,7 @@
 //! Its keys protect nothing. Never change one that was released; add one for each new format:
 //!
 //! ```sh
-//! KEYFALL_SAVE_FIXTURE=format-7 cargo test -p keyfall --test old_formats this_release
+//! KEYFALL_SAVE_FIXTURE=format-8 cargo test -p keyfall --test old_formats this_release
 //! ```
 
 mod aging;

@@ -98,7 +98,7 @@ async fn a_migrated_cluster_waits_for_no_absent_node_and_takes_it_back_once_it_i
 
 #[test]
 fn the_previous_format_needs_no_migration() {
-    let cluster = unpack_as_is(&fixtures_dir().join("format-6.tar.xz"));
+    let cluster = unpack_as_is(&fixtures_dir().join("format-7.tar.xz"));
     let before: Vec<_> = cluster.nodes().iter().map(contents).collect();
     let reports = cluster.json("migrate --dir .");
     assert!(reports.as_array().unwrap().iter().all(|it| it["migrated"] == false), "{reports}");

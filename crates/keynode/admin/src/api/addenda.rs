@@ -42,9 +42,6 @@ pub async fn destroyed_disk(
     Json(body): Json<bodies::DestroyedDisk>,
 ) -> Answer<Vec<u64>> {
     let bodies::DestroyedDisk { tenants, serial, node, former, statement, dry_run, stolen } = body;
-    if stolen {
-        caller.refuse_during_upgrade()?;
-    }
     let word = DestroyedDisk {
         tenants: tenants.into(),
         serial,

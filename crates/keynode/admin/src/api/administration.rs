@@ -14,9 +14,10 @@ use super::caller::Caller;
 use super::error::Answer;
 
 impl Caller {
-    /// For what only format 7 has.
+    /// For what only format 8 has.
+    #[expect(dead_code)]
     pub(super) fn refuse_during_upgrade(&self) -> Result<(), ApiError> {
-        if self.member()?.view().format < FormatVersion::V7 {
+        if self.member()?.view().format < FormatVersion::V8 {
             let advice =
                 "Some nodes run an older release. Upgrade them, or evict those that are gone.";
             let refusal = ApiError::new(ErrorCode::NotSafeYet, "not possible during the upgrade");
@@ -46,9 +47,6 @@ pub async fn change_settings(
     Json(change): Json<SettingsChange>,
 ) -> Answer<Settings> {
     Settings::default().with(&change).check().map_err(ControlError::Invalid)?;
-    if change.code.is_some() {
-        caller.refuse_during_upgrade()?;
-    }
     let _done = caller.administer(Administration::Settings(change.clone())).await?;
     // A repeated order is not obeyed again, so its values may never show.
     let member = caller.member()?;
@@ -123,9 +121,5 @@ pub async fn record_pki_step(
         let why = "give a `step` of `keyfall pki`, and `trust` as /healthz shows it";
         return Err(ApiError::new(ErrorCode::Invalid, why));
     }
-    if caller.refuse_during_upgrade().is_ok() {
-        return caller.administer(Administration::PkiStep((step, trust))).await;
-    }
-    let (action, detail) = (format!("pki-{step}"), format!("CA bundle {trust}"));
-    caller.administer(Administration::Note { action, detail }).await
+    caller.administer(Administration::PkiStep((step, trust))).await
 }

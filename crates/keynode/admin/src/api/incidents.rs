@@ -12,7 +12,6 @@ use super::error::Answer;
 use super::keys::{callers_clock, date_incident};
 
 pub async fn list(caller: Caller) -> Answer<Vec<IncidentReport>> {
-    caller.refuse_during_upgrade()?;
     caller.control(ListIncidents).await
 }
 
@@ -21,11 +20,10 @@ pub async fn open(
     headers: HeaderMap,
     Json(body): Json<NewIncident>,
 ) -> Answer<IncidentReport> {
-    caller.refuse_during_upgrade()?;
     let NewIncident { stolen, name, reason, leaked_at } = body;
     let (member, mut cause) =
         (caller.member()?, Incident { reason, leaked_at, cluster_behind: None });
-    date_incident(&mut cause, member.view().format, callers_clock(&headers), member.common_clock())
+    date_incident(&mut cause, callers_clock(&headers), member.common_clock())
         .map_err(|why| ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was done")))?;
     let mut order = caller.order();
     order.incident = Some(cause.into());
@@ -33,7 +31,6 @@ pub async fn open(
 }
 
 pub async fn waive(caller: Caller, Json(body): Json<WaiveSteps>) -> Answer<Done> {
-    caller.refuse_during_upgrade()?;
     let WaiveSteps { incident, steps, reason } = body;
     super::tenants::check_reason(&reason)?;
     caller.administer(Administration::WaiveSteps(StepWaiver { incident, steps, reason })).await

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use keyfall_proto::operator::*;
 use keyfall_proto::view::{KeyState, Tenant};
-use keyfall_types::{FormatVersion, TenantId, Timestamp};
+use keyfall_types::{TenantId, Timestamp};
 
 use super::bodies::{self, ApiError, Done, ErrorCode, SweepAction, When, Which};
 use super::caller::Caller;
@@ -64,7 +64,6 @@ pub async fn rekey(
     caller: Caller,
     Json(body): Json<bodies::SomeTenants>,
 ) -> Answer<Vec<KeyChange>> {
-    caller.refuse_during_upgrade()?;
     caller.control(Rekey { order: caller.order(), tenants: body.tenants.into() }).await
 }
 
@@ -115,7 +114,7 @@ pub async fn reprotect(
     let bodies::Reprotect { tenants, again, attach, reason, leaked_at, deadline_s } = body;
     if let Some(time) = deadline_s.map(Duration::from_secs) {
         caller.admit_deadline()?;
-        check_deadline(time, attach, caller.member()?.view().format).map_err(|why| {
+        check_deadline(time, attach).map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
         })?;
         caller.order.time_allowed = Some(time);
@@ -125,9 +124,7 @@ pub async fn reprotect(
         let (member, date) = (caller.member()?, callers_clock(&headers));
         let checked = match attach {
             true => Err("`attach` records no reason, and no time of a leak".into()),
-            false => {
-                date_incident(&mut incident, member.view().format, date, member.common_clock())
-            }
+            false => date_incident(&mut incident, date, member.common_clock()),
         };
         checked.map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
@@ -148,13 +145,11 @@ pub async fn reprotect(
     }
 }
 
-fn check_deadline(time: Duration, attach: bool, format: FormatVersion) -> Result<(), &'static str> {
+fn check_deadline(time: Duration, attach: bool) -> Result<(), &'static str> {
     if attach {
         Err("`attach` sets no deadline, but `again` does")
     } else if time.is_zero() || time > Duration::from_hours(365 * 24) {
         Err("a deadline is between a second and 365 days away")
-    } else if format < FormatVersion::V7 {
-        Err("a job has no deadline of its own until every node is upgraded, so leave it out")
     } else {
         Ok(())
     }
@@ -234,17 +229,12 @@ pub async fn destroy(
         .await
 }
 
-/// Only a format that records how far the cluster is behind may take the caller's word for the time.
-/// An earlier one would miss the reads that the cluster has dated before the leak.
+/// Records how far the cluster is behind the caller, or reads that it dated before the leak would be missed.
 pub(super) fn date_incident(
     incident: &mut Incident,
-    format: FormatVersion,
     of_caller: Option<Timestamp>,
     of_cluster: Timestamp,
 ) -> Result<(), String> {
-    if format < FormatVersion::V7 {
-        return incident.check(Timestamp::now());
-    }
     incident.compare_clocks(of_caller, of_cluster);
     incident.check(Timestamp::now().max(of_caller.unwrap_or_default()))
 }
@@ -258,7 +248,7 @@ pub async fn steer(caller: Caller, Json(body): Json<bodies::Sweep>) -> Answer<Do
     let steer = match body.action {
         SweepAction::Pause => Steer::Pause,
         SweepAction::Resume => Steer::Resume,
-        SweepAction::WithoutBackup => caller.refuse_during_upgrade().map(Steer::WithoutBackup)?,
+        SweepAction::WithoutBackup => Steer::WithoutBackup(()),
         SweepAction::Limit => Steer::Limit(body.bytes_per_s),
     };
     let steer = SteerSweep { order: caller.order(), tenants: body.tenants.into(), steer };
@@ -272,15 +262,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_leak_far_ahead_of_the_cluster_is_refused_unless_the_difference_is_recorded() {
+    fn a_leak_far_ahead_of_the_cluster_is_taken_and_the_difference_is_recorded() {
         let (now, behind) = (Timestamp::now(), Duration::from_hours(1));
-        let dated = |format| {
-            let mut incident =
-                Incident { leaked_at: Some(now.plus(behind)), ..Incident::default() };
-            let checked = date_incident(&mut incident, format, Some(now.plus(behind)), now);
-            checked.ok().map(|()| incident.cluster_behind)
-        };
-        assert_eq!(dated(FormatVersion::V6), None);
-        assert_eq!(dated(FormatVersion::V7), Some(Some(behind)));
+        let mut incident = Incident { leaked_at: Some(now.plus(behind)), ..Incident::default() };
+        date_incident(&mut incident, Some(now.plus(behind)), now).unwrap();
+        assert_eq!(incident.cluster_behind, Some(behind));
     }
 }

@@ -18,7 +18,6 @@ pub async fn rotate(
     caller: Caller,
     Json(body): Json<bodies::RotateAccessKeys>,
 ) -> Answer<Vec<SuccessorCredentials>> {
-    caller.refuse_during_upgrade()?;
     let order = RotateAccessKeys {
         order: caller.order(),
         tenants: body.tenants.into(),
@@ -33,13 +32,11 @@ pub async fn show(
     Json(body): Json<SomeTenants>,
 ) -> Answer<Vec<SuccessorCredentials>> {
     caller.check_tenants(&body.tenants)?;
-    caller.refuse_during_upgrade()?;
     let asked = ShowSuccessors { order: caller.order(), tenants: body.tenants.into() };
     with_secrets(&caller, caller.control(asked).await?.0).await
 }
 
 pub async fn overlaps(caller: Caller) -> Answer<Vec<Overlap>> {
-    caller.refuse_during_upgrade()?;
     caller.control(ListOverlaps(caller.own_tenant()?.map_or(Tenants::All, Tenants::one))).await
 }
 

@@ -38,7 +38,6 @@ pub async fn status(caller: Caller, Path(tenant): Path<String>) -> Answer<Tenant
 impl Caller {
     pub(super) async fn change_tenants(&self, which: Which, change: TenantChange) -> Answer<Done> {
         self.check_tenants(&which)?;
-        self.refuse_during_upgrade()?;
         let order = ChangeTenants { order: self.order(), tenants: which.into(), change };
         self.control(order).await.map(|_| Json(Done {}))
     }
@@ -100,7 +99,6 @@ pub async fn revoke_access_key(
 
 pub async fn access_keys_at_risk(caller: Caller) -> Answer<Vec<AccessKeyAtRisk>> {
     // An earlier format notes no leak, so an empty list would be a false one.
-    caller.refuse_during_upgrade()?;
     let member = caller.member()?;
     let view = member.view_showing_or_current(|_| false).await;
     let view = view.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
@@ -130,7 +128,6 @@ pub async fn waive_access_keys(
     caller: Caller,
     Json(WaiveAccessKeys { tenants, reason }): Json<WaiveAccessKeys>,
 ) -> Answer<Done> {
-    caller.refuse_during_upgrade()?;
     check_reason(&reason)?;
     caller.administer(Administration::WaiveAccessKeys((tenants.into(), reason))).await
 }

@@ -50,4 +50,4 @@ macro_rules! formats {
     )*};
 }
 
-formats!(format_1: V1, format_2: V2, format_3: V3, format_4: V4, format_5: V5, format_6: V6, format_7: V7);
+formats!(format_1: V1, format_2: V2, format_3: V3, format_4: V4, format_5: V5, format_6: V6, format_7: V7, format_8: V8);

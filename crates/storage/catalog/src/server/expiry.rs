@@ -20,7 +20,7 @@ use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::quota::{Activity, Quota};
 use keyfall_proto::view::Credential;
 use keyfall_sched::{Class, Scheduler};
-use keyfall_types::{FormatVersion, RangeId, Timestamp};
+use keyfall_types::{RangeId, Timestamp};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -227,19 +227,18 @@ impl Expirer {
     ) -> Result<bool, Failure> {
         drop(self.scheduler.turn(Class::Compaction, BYTES_PER_EXPIRY).await);
         let (member, tenant) = (&self.server.member, name.tenant);
-        let has_format_7 = member.view().format >= FormatVersion::V7;
         let commit = Commit {
             author: Author::Rule,
             nonce: rand::random(),
             exposure: member.view().exposure_to_note(tenant).cloned(),
             keeps_steady_time: true,
             keeps_traces: true,
-            knows_reimports: has_format_7,
+            knows_reimports: true,
             ..Commit::default()
         };
         let entry = LogEntry::begin(&self.recorder, &name, expiry.target, shown_id);
         let change = ObjectChange::Expire(Box::new(Expiry { commit, ..expiry }));
-        let warrant = has_format_7.then_some(Warrant::Rules(tenant));
+        let warrant = Some(Warrant::Rules(tenant));
         let reply = match self.catalog.write_under(warrant, Command::Object(name, change)).await {
             Err(CatalogError::Full) => {
                 entry.end_for_lack_of_space();

@@ -145,8 +145,7 @@ impl Caller {
             outcome => outcome?,
         }
         // The front has refused any ownership but the one that every bucket has.
-        let names_ownership = input.object_ownership.is_some() && self.has_format_7();
-        let ownership = names_ownership.then_some(HomeChange::SetOwnershipControls(true));
+        let ownership = input.object_ownership.map(|_| HomeChange::SetOwnershipControls(true));
         for setting in tags.map(HomeChange::SetTags).into_iter().chain(ownership) {
             let set =
                 self.backend.change_bucket(self.warrant(), &bucket, setting.by(self.author()));

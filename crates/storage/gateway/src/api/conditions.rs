@@ -27,7 +27,7 @@ impl Caller {
             keeps_traces: true,
             max_retention: self.max_retention(),
             is_at_quota: self.backend.is_at_quota(self.tenant),
-            knows_reimports: self.knows_reimports(),
+            knows_reimports: true,
             ..Commit::default()
         }
     }

@@ -9,7 +9,7 @@ use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::import::{
     AFTER, ETAG, IMPORTING, MODIFIED, UNDELETE, VERSION_ID, version_named,
 };
-use keyfall_types::{FormatVersion, Timestamp, VersionId};
+use keyfall_types::{Timestamp, VersionId};
 use s3s::{S3Result, s3_error};
 
 use super::Caller;
@@ -25,19 +25,9 @@ pub(super) fn importing_header(home: &Home) -> HeaderMap {
 }
 
 impl Caller {
-    pub(super) fn knows_reimports(&self) -> bool {
-        self.has_format_7()
-    }
-
-    pub(super) fn has_format_7(&self) -> bool {
-        self.backend.member.view().format >= FormatVersion::V7
-    }
-
     fn check_may_close_buckets(&self) -> S3Result {
         if !self.rights.imports() {
             Err(s3_error!(AccessDenied, "Only `keyfall import` may move a bucket."))
-        } else if !self.knows_reimports() {
-            Err(lacking("closing a bucket for an import until the cluster's upgrade is finished"))
         } else {
             Ok(())
         }
@@ -105,7 +95,7 @@ impl Caller {
             ),
             etag: etag.transpose()?,
             after: convert::parse_version(text_header(headers, AFTER))?,
-            needs_importing: headers.contains_key(IMPORTING) && self.knows_reimports(),
+            needs_importing: headers.contains_key(IMPORTING),
         };
         let chosen_id = Some(version_named(id).ok_or_else(|| unusable("a version id"))?);
         let author = self.author_with(headers);

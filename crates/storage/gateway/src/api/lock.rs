@@ -140,7 +140,7 @@ impl Caller {
             version,
             amendment: Amendment::Retention { retention, bypass_governance },
             author: self.author(),
-            knows_reimports: self.knows_reimports(),
+            knows_reimports: true,
         };
         let (name, version) = (self.object(&input.bucket, &input.key), input.version_id.as_deref());
         self.change_bypassing(name, version, input.bypass_governance_retention, change).await?;
@@ -205,7 +205,7 @@ impl Caller {
                     version,
                     amendment,
                     author: self.author(),
-                    knows_reimports: self.knows_reimports(),
+                    knows_reimports: true,
                 },
             )
             .await?)

@@ -161,9 +161,6 @@ impl Caller {
     }
 
     async fn set_privacy<T: Default>(&self, bucket: &str, change: HomeChange) -> Reply<T> {
-        if !self.has_format_7() {
-            return Err(lacking("this setting until every node has been upgraded"));
-        }
         self.configure(&self.bucket(bucket), change).await?;
         Ok(S3Response::new(T::default()))
     }
