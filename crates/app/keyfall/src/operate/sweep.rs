@@ -3,7 +3,6 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use keyfall_admin::bodies::{Done, Sweep, SweepAction, Which};
-use keyfall_proto::operator::ClusterStatus;
 
 use super::{Session, TenantsArg, tenant_name};
 use crate::client::Api;

@@ -14,7 +14,6 @@ use s3s::{S3Result, s3_error};
 
 use super::Caller;
 use super::convert::{self, number_header, text_header};
-use crate::error::lacking;
 
 /// A move that nobody ends must not make every delete leave a row for ever.
 const LONGEST_PAUSE_OF_A_MOVE: Duration = Duration::from_hours(30 * 24);
