@@ -24,6 +24,23 @@ The incident is in the view, so storage nodes bring it back after a restore. A t
 
 **Sealing keys are not replaced.** The step says that names stay exposed, and only a waiver ends it.
 
+## What a waiver means
+In format 7 a waiver also said "this was never taken", since that is one reason to give it. But operators waive for other reasons too, such as a node that is unplugged and cannot be evicted yet. [Eight faults](bugs/waivers-change-facts.md) followed. From format 8 a waiver changes no fact.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who says that a node is back? | A new order | `node resume` already said it after a closed incident |
+| | `node resume`, only once the incident has closed | A key node that stays a member could never get the identity that the step `ca` needs |
+| | `node resume`, also once `shut-out` is waived | Chosen |
+| Does a waiver of `access-keys` keep the keys? | Yes, unless another incident awaits that step | It would still hide the risk from an earlier `reprotect --all`, or a closed incident |
+| | Never | Chosen. `access-key waive` is the order about the keys |
+| May a job end on a stolen member's report? | No | With three storage nodes no leaked key could be destroyed until a fourth came |
+| | Yes, and the certificate lists that disk | Chosen |
+| Who rewrites the data after a storage node's theft? | The cluster | The command has promised only an eviction, and the thief keeps the stolen copies either way |
+| | The operator, as the step `data-keys` | Chosen |
+
+The check is a model of the thief beside control's random commands. The transcript's own mix seldom reports a theft, so the model draws more orders about incidents. Format 7 keeps its rules for replay, which lets CI show that the model still finds each kind of fault. On format 8, one seed of 600 had a finding, and the fault was the model's: it forgot that an admin had kept a secret which a stolen token had shown.
+
 ## The CA for S3
 Clients trusted `ca.pem`, so a new CA for the nodes broke them all.
 

@@ -257,12 +257,12 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /v1/incidents:
     get:
-      summary: The thefts that were reported, oldest first, each with its steps
+      summary: The thefts that were reported, oldest first, each with its steps. A token that is limited to a tenant gets no advice
       responses:
         "200": { description: The incidents, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Incident" } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
-      summary: Begin the whole answer to a theft, or find the incident that is open for it
+      summary: Begin the whole answer to a theft, or find the open incident that answers it. After a waiver of the first step, a report is a new theft
       parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
       requestBody:
         required: true
@@ -956,7 +956,7 @@ components:
               next: { type: [string, "null"], description: Null after the last page }
 
   schemas:
-    IncidentStep: { enum: [shut-out, backup-key, tenant-keys, admin-tokens, s3-ca, ca, access-keys, webhook, sealing-keys] }
+    IncidentStep: { enum: [shut-out, backup-key, tenant-keys, admin-tokens, s3-ca, ca, access-keys, webhook, sealing-keys, data-keys] }
     Incident:
       type: object
       properties:

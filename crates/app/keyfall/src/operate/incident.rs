@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keyfall_admin::bodies::{Done, ErrorCode, NewIncident, WaiveSteps};
-use keyfall_proto::operator::{ClusterStatus, IncidentReport, StepState, StolenKind};
+use keyfall_proto::operator::{IncidentReport, StepState, StolenKind};
 use keyfall_proto::view::TheftStep;
 use keyfall_types::Timestamp;
 use tokio::time::{Instant, sleep};
@@ -98,10 +98,13 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Waive { steps, incident, reason, yes } => {
             let incident = find(&api, incident).await?.number;
-            output::confirm(
-                yes,
-                &format!("This leaves {} undone in incident {incident}.", output::list(&steps)),
-            )?;
+            let mut effect =
+                format!("This leaves {} undone in incident {incident}.", output::list(&steps));
+            if steps.contains(&TheftStep::ShutOut) {
+                effect +=
+                    " The node still counts as stolen, but gets new keys until it is evicted.";
+            }
+            output::confirm(yes, &effect)?;
             let _: Done =
                 api.post("/incidents/waive", &WaiveSteps { incident, steps, reason }).await?;
             report(&find(&api, Some(incident)).await?, out)
@@ -109,7 +112,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     }
 }
 
-async fn list(api: &Api) -> Result<Vec<IncidentReport>> {
+pub async fn list(api: &Api) -> Result<Vec<IncidentReport>> {
     api.get("/incidents").await
 }
 
@@ -187,18 +190,19 @@ fn report(incident: &IncidentReport, out: Output) -> Result<()> {
     })
 }
 
-/// There are none for a token that is limited to a tenant.
-pub async fn all_known(api: &Api) -> Result<Vec<IncidentReport>> {
-    let is_forbidden = |Refused(error): &Refused| error.code == ErrorCode::Forbidden;
-    match api.get::<ClusterStatus>("/status").await {
-        Err(error) if error.downcast_ref().is_some_and(is_forbidden) => Ok(Vec::new()),
-        status => status.and(list(api).await),
-    }
-}
-
-/// Saves every incident in a folder of evidence, if the token may see them. Returns the caveats.
+/// Saves every incident in a folder of evidence. Returns the caveats.
 pub(super) async fn export(api: &Api, dir: &Path) -> Result<Vec<String>> {
-    let all = all_known(api).await?;
+    let all = match list(api).await {
+        // A key node of the previous release shows a tenant's token none.
+        Err(error)
+            if error.downcast_ref().is_some_and(|Refused(it)| it.code == ErrorCode::Forbidden) =>
+        {
+            return Ok(vec![
+                "Incidents are left out, since this token may not see them yet.".into(),
+            ]);
+        }
+        all => all?,
+    };
     if !all.is_empty() {
         std::fs::write(dir.join("incidents.json"), serde_json::to_vec_pretty(&all)?)?;
     }
@@ -213,5 +217,8 @@ pub(super) async fn export(api: &Api, dir: &Path) -> Result<Vec<String>> {
             )
         })
     });
-    Ok(undone.collect())
+    let thefts = all.iter().map(|IncidentReport { number, name, opened_at, .. }| {
+        format!("Incident {number}: {name} was reported as STOLEN at {opened_at}.")
+    });
+    Ok(thefts.chain(undone).collect())
 }

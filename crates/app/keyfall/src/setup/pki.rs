@@ -87,7 +87,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         // A new CA counts for an incident once control has recorded it. The folder must know the stolen
         // nodes by then, since control may not answer during the renewal.
         if step == "new-ca" {
-            cluster.note_stolen_nodes(&incident::all_known(api).await?)?;
+            cluster.note_stolen_nodes(&incident::list(api).await?)?;
         }
         api.post("/pki-steps", &body).await
     };
@@ -149,7 +149,7 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     // If control does not answer, the folder's own list of stolen nodes must do.
     if voters.is_ok()
         && let Ok((api, _)) = cluster.api(session).await
-        && let Ok(incidents) = incident::all_known(&api).await
+        && let Ok(incidents) = incident::list(&api).await
     {
         cluster.note_stolen_nodes(&incidents)?;
     }

@@ -77,6 +77,7 @@ async fn a_stolen_storage_node_stays_out_and_its_disk_is_recorded_as_stolen() {
     let advice = cluster.problems("access-keys-at-risk").remove(0);
     assert!(advice.contains("stole storage-4") && !advice.contains("waive"), "{advice}");
     cluster.run("reprotect acme --yes");
+    await_done(&cluster, "data-keys");
     cluster.run("certificate disk-stolen acme --node storage-4 --statement Again --yes");
     cluster.run("certificate disk-destroyed acme --node storage-4 --statement Found --yes");
     let shown = cluster.run("certificate show acme");
@@ -92,11 +93,39 @@ async fn a_disk_is_recorded_as_stolen_after_its_incident_has_closed() {
     cluster.dev("stop storage-4 --kill");
     cluster.run("incident open --storage-node storage-4 --yes");
     let waive = "incident waive s3-ca ca access-keys sealing-keys --reason Drill --yes";
-    assert_eq!(cluster.json(waive)["closed"], true);
+    assert_eq!(cluster.json(waive)["closed"], false);
+    assert_eq!(step(&cluster, "data-keys")["state"], "waiting");
+    assert_eq!(cluster.json("incident waive data-keys --reason Drill --yes")["closed"], true);
     assert_says(cluster.try_run("key rekey acme --yes"), 0, &["does not cover the storage disks"]);
     let shown = cluster.try_run("certificate show acme");
     assert_says(shown, 0, &["STOLEN: incident 1", "had a copy on it may be exposed"]);
     cluster.run("node resume storage-4");
+    cluster.run("key rekey acme --yes");
+    assert!(!cluster.run("certificate show acme").contains("STOLEN"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_stays_stolen_after_a_waiver_and_a_tenants_own_export_says_so() {
+    let cluster = Cluster::up(3);
+    fill(&cluster.tenant("acme")[0]).await;
+    cluster.run("tenant create globex");
+    cluster.run("admin-token add dana --dir . --role viewer --tenant acme");
+    let report = "incident open --storage-node storage-3 --yes";
+    assert_says(cluster.try_run(report), 3, &["NOT CONTAINED"]);
+    let waived = cluster.try_run("incident waive shut-out --reason Unplugged --yes");
+    assert_says(waived, 0, &["counts as stolen until", "acme, globex"]);
+    assert_says(cluster.try_run("node token storage-3 --dir ."), 1, &["reported as stolen"]);
+    cluster.run("key rekey acme --yes");
+
+    cluster.run("--config admin-dana.toml evidence export acme --out saved");
+    let told =
+        ["storage-3 was reported as STOLEN", "storage-3 that was STOLEN", "shut-out of incident 1"];
+    assert_says(cluster.try_run("evidence verify saved --ca ca.pem"), 0, &told);
+    let incidents = std::fs::read_to_string(cluster.dir().join("saved/incidents.json")).unwrap();
+    assert!(incidents.contains("storage-3") && !incidents.contains("globex"), "{incidents}");
+
+    cluster.run("node resume storage-3");
+    audited(&cluster, "admin", "stolen-node-back");
     cluster.run("key rekey acme --yes");
     assert!(!cluster.run("certificate show acme").contains("STOLEN"));
 }
@@ -120,7 +149,7 @@ fn a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed() {
     }
     replace_ca(&cluster);
     await_done(&cluster, "ca");
-    cluster.run("incident waive s3-ca access-keys sealing-keys --reason Drill --yes");
+    cluster.run("incident waive data-keys s3-ca access-keys sealing-keys --reason Drill --yes");
     cluster.run("pki renew --dir .");
     assert!(files() == stolen);
     assert_says(token(), 1, &["reported as stolen"]);

@@ -15,7 +15,7 @@ pub enum StolenKind {
     Backup,
 }
 
-/// Replies with the new incident, or with the one that is open for that theft.
+/// Replies with the new incident, or with the one that already answers that theft.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenIncident {
     pub order: super::Order,
@@ -49,7 +49,7 @@ pub struct IncidentReport {
     pub closed: bool,
     pub closed_at: Option<Timestamp>,
     pub steps: Vec<StepReport>,
-    /// The stolen node's id, until an operator lets it back in or waives its eviction.
+    /// The stolen node's id, until an operator says that it is back.
     pub missing_node: Option<NodeId>,
 }
 

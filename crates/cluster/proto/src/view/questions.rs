@@ -111,6 +111,11 @@ impl ClusterView {
         self.thefts.iter().filter(|(_, it)| it.is_open()).map(|(number, it)| (*number, &**it))
     }
 
+    pub fn watched_thefts(&self) -> impl Iterator<Item = (u64, &Theft)> {
+        let watched = self.thefts.iter().filter(|(_, it)| it.needs_watching());
+        watched.map(|(number, it)| (*number, &**it))
+    }
+
     pub fn name_of_stolen<'a>(&'a self, stolen: &'a Stolen) -> &'a str {
         match stolen {
             Stolen::Backup(place) => place,

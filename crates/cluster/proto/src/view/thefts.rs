@@ -10,6 +10,7 @@ use keyfall_types::{KeyVersion, NodeId, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Act;
+use crate::audit::CLUSTER_ACTOR;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stolen {
@@ -32,6 +33,8 @@ pub enum TheftStep {
     AccessKeys,
     Webhook,
     SealingKeys,
+    /// Only an incident that was open in format 8 has it.
+    DataKeys,
 }
 
 impl fmt::Display for TheftStep {
@@ -72,8 +75,13 @@ pub struct Theft {
     tokens: BTreeSet<String>,
     /// The backups that may be under the key of a stolen one.
     backups: BTreeSet<String>,
-    /// An operator has let the node back in.
+    /// An operator has said that the node is back.
     has_returned: bool,
+    /// In format 7 a waiver also said that the thief never had what its step replaces.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    outlasts_waivers: bool,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    counts_data_keys: bool,
 }
 
 fn token_mark(entry: &str) -> String {
@@ -92,7 +100,7 @@ impl Stolen {
 impl Theft {
     pub fn new(stolen: Stolen, opened: Act, mut backups: BTreeSet<String>) -> Self {
         backups.retain(|_| stolen.node().is_none());
-        let (ended, tokens, has_returned) = Default::default();
+        let (ended, tokens, has_returned, outlasts_waivers, counts_data_keys) = Default::default();
         Self {
             stolen,
             opened,
@@ -102,7 +110,20 @@ impl Theft {
             tokens,
             backups,
             has_returned,
+            outlasts_waivers,
+            counts_data_keys,
         }
+    }
+
+    /// Takes up the rules of format 8. An incident that has closed gets no further step.
+    pub fn enter_format_8(&mut self) {
+        self.counts_data_keys |= self.is_open();
+        self.outlasts_waivers = true;
+    }
+
+    /// Whether a waiver in format 7 has said that the thief never had what the step replaces.
+    fn is_denied(&self, step: TheftStep) -> bool {
+        !self.outlasts_waivers && self.is_waived(step)
     }
 
     pub fn stolen(&self) -> &Stolen {
@@ -111,7 +132,7 @@ impl Theft {
 
     /// The node that the thief still has, as far as anybody has said.
     pub fn missing_node(&self) -> Option<NodeId> {
-        self.stolen.node().filter(|_| !self.has_returned && !self.is_waived(TheftStep::ShutOut))
+        self.stolen.node().filter(|_| !self.has_returned && !self.is_denied(TheftStep::ShutOut))
     }
 
     pub fn note_return(&mut self) {
@@ -129,7 +150,10 @@ impl Theft {
             Stolen::KeyNode(_) => {
                 &[ShutOut, TenantKeys, AdminTokens, Ca, AccessKeys, Webhook, SealingKeys]
             }
-            // It gets no tenant's key, but it can ask for any S3 secret.
+            // It gets no tenant's key, but it can ask for any S3 secret, and its copies' data keys.
+            Stolen::StorageNode(_) if self.counts_data_keys => {
+                &[ShutOut, DataKeys, S3Ca, Ca, AccessKeys, SealingKeys]
+            }
             Stolen::StorageNode(_) => &[ShutOut, S3Ca, Ca, AccessKeys, SealingKeys],
             Stolen::Backup(_) => &[BackupKey, TenantKeys, AccessKeys, Webhook, SealingKeys],
         }
@@ -141,6 +165,16 @@ impl Theft {
 
     pub fn is_waived(&self, step: TheftStep) -> bool {
         self.end_of(step).is_some_and(|end| end.waiver.is_some())
+    }
+
+    /// Whether the first step was waived, so that the thief may have got later secrets too.
+    pub fn is_left_uncontained(&self) -> bool {
+        self.is_waived(self.steps()[0])
+    }
+
+    /// Whether the cluster may have a step to finish, or a stolen key that no routine job may take.
+    pub fn needs_watching(&self) -> bool {
+        self.is_open() || self.outlasts_waivers && self.is_waived(TheftStep::TenantKeys)
     }
 
     pub fn open_steps(&self) -> impl Iterator<Item = TheftStep> {
@@ -186,7 +220,10 @@ impl Theft {
         if let Some(it) = self.containment.as_mut().filter(|it| it.credential_version < version) {
             it.credential_version = version;
             self.ended.retain(|step, end| {
-                end.waiver.is_some() || !matches!(step, TheftStep::AccessKeys | TheftStep::Webhook)
+                // The cluster's own waiver only says that some of the earlier secrets were kept.
+                let is_own = self.outlasts_waivers && end.act.actor == CLUSTER_ACTOR;
+                end.waiver.is_some() && !is_own
+                    || !matches!(step, TheftStep::AccessKeys | TheftStep::Webhook)
             });
         }
     }
@@ -197,9 +234,8 @@ impl Theft {
         }
     }
 
-    /// A waiver of the step says that the node saw no token.
     pub fn may_have_token(&self, entry: &str) -> bool {
-        !self.is_waived(TheftStep::AdminTokens) && self.tokens.contains(&token_mark(entry))
+        !self.is_denied(TheftStep::AdminTokens) && self.tokens.contains(&token_mark(entry))
     }
 
     /// Any known one may be it, if the operator gave a place that control did not know.
@@ -234,6 +270,8 @@ impl Theft {
         let is_same = (&self.stolen, &self.opened) == (&other.stolen, &other.opened);
         if is_same {
             let mut other = other.clone();
+            self.outlasts_waivers |= other.outlasts_waivers;
+            self.counts_data_keys |= other.counts_data_keys;
             for it in [self.containment, other.containment].into_iter().flatten() {
                 self.suspect_secrets_of(it.credential_version);
                 other.suspect_secrets_of(it.credential_version);

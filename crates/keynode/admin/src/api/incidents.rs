@@ -11,8 +11,13 @@ use super::caller::Caller;
 use super::error::Answer;
 use super::keys::{callers_clock, date_incident};
 
+/// Every theft concerns every tenant, but the advice may name other tenants and the admins.
 pub async fn list(caller: Caller) -> Answer<Vec<IncidentReport>> {
-    caller.control(ListIncidents).await
+    let mut incidents = caller.control(ListIncidents).await?;
+    if caller.grant.tenant.is_some() {
+        incidents.iter_mut().flat_map(|it| &mut it.steps).for_each(|step| step.advice.clear());
+    }
+    Ok(incidents)
 }
 
 pub async fn open(

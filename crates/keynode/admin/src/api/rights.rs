@@ -25,13 +25,12 @@ fn rule(method: &str, path: &str) -> (Role, Reach) {
     use {Reach::*, Role::*};
     match (method, &Vec::from_iter(path.split('/').skip(1))[..]) {
         ("GET", ["status" | "nodes" | "settings" | "backups" | "unused-keys" | "access-log"])
-        | ("GET", ["incidents"])
         | ("GET", ["audit", "names"])
         | ("POST", ["audit", "verify"]) => (Viewer, Cluster),
         ("GET", ["audit", "archived"]) => (Viewer, NoTenant),
         // Only `attach` is for viewers.
         ("GET", ["tenants" | "certificates" | "audit"] | ["audit", "newest"] | ["keys", _])
-        | ("GET", ["access-keys", "at-risk" | "overlaps"] | ["usage"])
+        | ("GET", ["access-keys", "at-risk" | "overlaps"] | ["usage" | "incidents"])
         | ("POST", ["reprotect"] | ["evidence", "receipts"]) => (Viewer, ChosenTenants),
         ("GET", ["tenants", _] | ["tenants", _, "timeline"])
         | ("GET", ["tenants", _, "keys" | "access-keys" | "usage" | "dry-run" | "exposure"])

@@ -45,7 +45,7 @@ impl Service {
 
     /// A chore.
     pub async fn advance_incidents(&self) -> ControlResult<()> {
-        self.replica.wait_until(|state| state.view.open_thefts().next().is_some()).await;
+        self.replica.wait_until(|state| state.view.watched_thefts().next().is_some()).await;
         let reporter = self.reporter();
         for (number, theft) in reporter.state.view.open_thefts() {
             for step in theft.open_steps().filter(|step| reporter.is_step_done(theft, *step)) {
@@ -54,7 +54,7 @@ impl Service {
                 self.commit(Command::FinishStep((number, step))).await?;
             }
         }
-        for (number, _) in reporter.state.view.open_thefts() {
+        for (number, _) in reporter.state.view.watched_thefts() {
             let state = self.replica.state();
             let Some(theft) = state.view.thefts.get(&number) else { continue };
             let (tenants, change) = (

@@ -197,6 +197,7 @@ fn outstanding(state: &State, serial: u64, (id, why): Outstanding) -> Outstandin
             "abandoned while no node had space for its copies of the tenant; each of those chunks \
              was verified on enough other nodes to be safe, but lacked this copy"
         }
+        WhyOutstanding::Stolen(()) => "reported as stolen, so its own report proves nothing",
         WhyOutstanding::FormerDisk => "ran on another disk, which has not come back",
     };
     let (node, kind) =

@@ -22,8 +22,7 @@ fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
     match step {
         TheftStep::ShutOut if matches!(stolen, Stolen::StorageNode(_)) => {
             "The node is evicted, and gets no new key or data. Until then its identity could read and \
-             write any object, and fetch the data keys of its own copies. Those copies are under the \
-             tenants' present keys, which `keyfall key rekey --all` replaces. Add a node in its place."
+             write any object, and fetch the data keys of its own copies. Add a node in its place."
         }
         TheftStep::ShutOut => {
             "The node is evicted, and gets no new key. Add a key node in its place. If its host had a \
@@ -37,6 +36,10 @@ fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
             "Every tenant's key is replaced and destroyed. The stolen keys still open the disks that the \
              certificates list as outstanding, and any copy of a disk from before. `keyfall evidence \
              export` saves the certificates."
+        }
+        TheftStep::DataKeys => {
+            "No copy in the cluster is under a data key that the node could fetch. Those keys still \
+             open the stolen disks, and any copy of a disk from before."
         }
         TheftStep::AdminTokens => {
             "No admin token that the node may have been sent still works, nor any that the thief added \
@@ -55,7 +58,15 @@ fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
 /// What remains if the step is waived.
 fn risk_of(step: TheftStep) -> &'static str {
     match step {
-        TheftStep::ShutOut => "The node may go on getting keys and data.",
+        TheftStep::ShutOut => {
+            "Until it is evicted, the node goes on serving, and gets the new keys and secrets too. It \
+             counts as stolen until `keyfall node resume` says that no thief has it: its word proves \
+             nothing, and the cluster's folder issues it no certificate. If a thief may have had it \
+             since this waiver, report it again, which opens a new incident."
+        }
+        TheftStep::DataKeys => {
+            "The thief may have data keys that still open copies in the cluster."
+        }
         TheftStep::BackupKey => {
             "A backup under the stolen key would give the thief the new keys too."
         }
@@ -67,7 +78,10 @@ fn risk_of(step: TheftStep) -> &'static str {
             "The thief can pose as the node to any S3 client that trusts the old CA."
         }
         TheftStep::Ca => "The stolen identity may still be accepted.",
-        TheftStep::AccessKeys => "The thief may have S3 secrets that still work.",
+        TheftStep::AccessKeys => {
+            "The thief may have S3 secrets that still work. They are at risk until they are replaced, \
+             or kept with `keyfall access-key waive`."
+        }
         TheftStep::Webhook => "The thief can forge the webhook's events.",
         TheftStep::SealingKeys => NAMES_STAY_EXPOSED,
     }
@@ -104,8 +118,16 @@ impl Reporter {
                 Some(Some(reason)) => {
                     (StepState::Waived, format!("{} The reason given: {reason}", risk_of(step)))
                 }
+                Some(None) if theft.is_left_uncontained() => (
+                    StepState::Done,
+                    format!(
+                        "{} That holds only if the thief has got nothing since {} was waived.",
+                        result_of(theft.stolen(), step),
+                        theft.steps()[0]
+                    ),
+                ),
                 Some(None) => (StepState::Done, result_of(theft.stolen(), step).into()),
-                None if !theft.awaits(step) && step == TheftStep::TenantKeys => (
+                None if !theft.awaits(step) && step != TheftStep::Webhook => (
                     StepState::Waiting,
                     "A restore has brought back stolen keys that were destroyed. They are still revoked. \
                      `keyfall status` says what their destruction needs."
@@ -201,6 +223,7 @@ impl Reporter {
                 theft.steps()[0]
             )),
             TheftStep::TenantKeys => self.tenant_keys_standing(theft),
+            TheftStep::DataKeys => self.data_keys_standing(theft),
             TheftStep::AdminTokens => waiting(format!(
                 "Whoever was in the node while it ran has seen the tokens that it was sent, and an admin's \
                  can add tokens and show any new S3 secret. Take the node's address out of `endpoints` in every \
@@ -251,11 +274,26 @@ impl Reporter {
         (StepState::Waiting, advice)
     }
 
+    fn data_keys_standing(&self, theft: &Theft) -> Standing {
+        let view = &self.state.view;
+        let left = self.state.keys.tenants_with_unrevoked_stolen_keys(view, theft);
+        if left.is_empty() {
+            return self.tenant_keys_standing(theft);
+        }
+        let advice = format!(
+            "The thief may have the data keys of copies of {}. Run `keyfall key rekey --all`, which puts \
+             every copy under a new one. A job that began before shut-out ended does not count, so run \
+             it again once such a job is done.",
+            first_few(left.iter().map(|id| &*view.tenants[id].name).collect())
+        );
+        (StepState::Waiting, advice)
+    }
+
     fn tenant_keys_standing(&self, theft: &Theft) -> Standing {
         let (state, left) =
             (&self.state, self.state.keys.tenants_with_stolen_keys(&self.state.view, theft));
         let progress =
-            format!("{} tenant(s) have a stolen key that is not destroyed yet.", left.len());
+            format!("{} tenant(s) have an exposed key that is not destroyed yet.", left.len());
         let obstacle = |id: &TenantId| {
             let (tenant, name) = (&state.view.tenants[id], quoted(&state.view.tenants[id].name));
             if tenant.steering.paused {

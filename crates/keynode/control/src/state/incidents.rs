@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::{Act, ClusterView, Stolen, Theft, TheftStep};
-use keyfall_types::NodeId;
+use keyfall_types::{FormatVersion, NodeId};
 
 use super::audit::About;
 use super::context::Context;
@@ -66,15 +66,55 @@ pub(super) fn thefts_of_node(
     all.filter(move |(_, it)| it.missing_node() == Some(disk.node().first_disk()))
 }
 
-pub(super) fn note_return_of_stolen(view: &mut ClusterView, disk: NodeId) {
-    let closed = thefts_of_node(view, disk).filter(|(_, it)| !it.is_open());
+/// An operator says that no thief has the node any longer. Nothing else ends a theft.
+pub(super) fn note_return_of_stolen(cx: &mut Context, actor: &str, disk: NodeId) {
+    if cx.view.format < FormatVersion::V8 {
+        return;
+    }
+    for number in Vec::from_iter(thefts_of_node(cx.view, disk).map(|(number, _)| number)) {
+        theft_mut(cx.view, number).note_return();
+        let detail = format!("incident {number}: {}", cx.view.nodes[&disk].node_name());
+        cx.audit(actor, "stolen-node-back", About::Cluster, detail);
+    }
+}
+
+/// Format 7 takes any end of a departure for that word, also the cluster's own.
+pub(super) fn note_return_in_format_7(view: &mut ClusterView, disk: NodeId) {
+    let closed = thefts_of_node(view, disk)
+        .filter(|(_, it)| !it.is_open() && view.format < FormatVersion::V8);
     for number in Vec::from_iter(closed.map(|(number, _)| number)) {
         theft_mut(view, number).note_return();
     }
 }
 
-pub(super) fn is_reported_stolen(view: &ClusterView, disk: NodeId) -> bool {
-    thefts_of_node(view, disk).any(|(_, it)| it.is_open())
+/// Whether an open incident keeps the node out, so that no order may let it back.
+pub(super) fn is_kept_out_as_stolen(view: &ClusterView, disk: NodeId) -> bool {
+    thefts_of_node(view, disk).any(|(_, it)| it.is_open() && !it.is_left_uncontained())
+}
+
+/// Whether the node's word on its disk counts for nothing, since a thief may say anything.
+pub(super) fn is_word_void(view: &ClusterView, disk: NodeId) -> bool {
+    view.format >= FormatVersion::V8 && view.is_with_thief(disk)
+}
+
+/// Whether a report of this theft adds nothing to an open incident. After a waiver of the first step
+/// the stolen thing has gone on getting secrets, which that incident does not replace.
+pub(super) fn is_answered(view: &ClusterView, stolen: &Stolen) -> bool {
+    view.open_thefts().any(|(_, it)| {
+        it.stolen() == stolen && !(it.is_left_uncontained() && view.format >= FormatVersion::V8)
+    })
+}
+
+/// Call this whenever a theft of format 7 may have come into the view.
+pub(super) fn bring_thefts_to_format(view: &mut ClusterView) {
+    if view.format >= FormatVersion::V8 {
+        for (number, mut theft) in view.thefts.clone() {
+            Arc::make_mut(&mut theft).enter_format_8();
+            if theft != view.thefts[&number] {
+                view.thefts.insert(number, theft);
+            }
+        }
+    }
 }
 
 /// Refuses a backup under a stolen backup key. That lasts after the place is forgotten or the
@@ -110,6 +150,7 @@ pub(super) fn recall_theft(view: &mut ClusterView, number: u64, theirs: &Arc<The
         }
     }
     view.thefts.insert(number.max(next_incident(view)), theirs.clone());
+    bring_thefts_to_format(view);
 }
 
 /// `backups` has the places of the backups that exist now.
@@ -120,7 +161,10 @@ pub(super) fn add_incident(
     backups: BTreeSet<String>,
 ) -> ControlResult<()> {
     if cx.view.thefts.len() >= MAX_INCIDENTS {
-        let closed = cx.view.thefts.iter().find(|(_, it)| !it.is_open()).map(|(number, _)| *number);
+        let is_needed = |it: &Theft| {
+            it.is_open() || cx.view.format >= FormatVersion::V8 && it.missing_node().is_some()
+        };
+        let closed = cx.view.thefts.iter().find(|(_, it)| !is_needed(it)).map(|it| *it.0);
         let Some(oldest) = closed else { return invalid("too many incidents are open") };
         cx.view.thefts.remove(&oldest);
     }
@@ -130,6 +174,9 @@ pub(super) fn add_incident(
     cx.audit(&order.actor, "open-incident", About::Cluster, detail);
     let opened = Act { incident: order.incident.clone(), ..cx.clock.act(order) };
     let mut theft = Theft::new(stolen, opened, backups);
+    if cx.view.format >= FormatVersion::V8 {
+        theft.enter_format_8();
+    }
     theft.suspect_tokens(cx.view.admins.values().flatten());
     cx.view.thefts.insert(number, Arc::new(theft));
     Ok(())

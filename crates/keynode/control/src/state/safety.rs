@@ -140,7 +140,7 @@ impl State {
                     gaps.insert(Gap::Unverified(survey));
                 }
                 gaps.extend(self.new_key_gaps(tenant));
-                let thefts = self.view.open_thefts().filter(|(_, theft)| {
+                let thefts = self.view.watched_thefts().filter(|(_, theft)| {
                     self.keys.has_stolen_key_in_routine_job(&self.view, theft, tenant)
                 });
                 gaps.extend(thefts.map(|(number, _)| Gap::StolenInIncident(number)));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyfall_control::report;
-use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder};
+use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder, RaiseFormat};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
 use keyfall_proto::operator::{
@@ -12,7 +12,7 @@ use keyfall_proto::operator::{
 };
 use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
 use keyfall_proto::view::{Stolen, Theft, TheftStep};
-use keyfall_types::{Fingerprint, KeyVersion, NodeId, Timestamp};
+use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Timestamp};
 
 use crate::disks::outstanding_after_a_job;
 use crate::routine_jobs::{finish, is_due, rekey, set_standing_order};
@@ -446,5 +446,48 @@ fn an_evicted_voter_that_joins_a_restored_control_is_named_until_an_operator_dec
             false => world.change_node(node.0, change).map(drop).unwrap(),
         }
         assert!(!is_named(&world));
+    }
+}
+
+#[test]
+fn a_report_after_a_waived_first_step_is_a_new_theft() {
+    for (waived, incidents) in [(TheftStep::Ca, 1), (TheftStep::ShutOut, 2)] {
+        let mut world = with_stolen_key_node();
+        waive(&mut world, &[waived]);
+        for _ in 0..2 {
+            let stolen = theft(&world).stolen().clone();
+            administer(&mut world, Administration::OpenIncident(stolen));
+        }
+        assert_eq!(world.state.view.thefts.len(), incidents);
+    }
+}
+
+#[test]
+fn the_step_for_access_keys_opens_again_unless_an_admin_waived_it() {
+    let keep_keys = Administration::WaiveAccessKeys((Tenants::All, "Unused".into()));
+    let waiver =
+        StepWaiver { incident: 1, steps: vec![TheftStep::AccessKeys], reason: "No".into() };
+    for (order, opens) in [(keep_keys, true), (Administration::WaiveSteps(waiver), false)] {
+        let mut world = with_stolen_token();
+        administer(&mut world, order);
+        assert!(!try_to_finish(&mut world).contains(&TheftStep::AccessKeys));
+        set_token(&mut world, "old", None);
+        assert_eq!(try_to_finish(&mut world).contains(&TheftStep::AccessKeys), opens);
+    }
+}
+
+#[test]
+fn the_rise_to_format_8_brings_back_a_waived_theft_and_reopens_no_incident() {
+    for is_closed in [false, true] {
+        let mut world = World::in_format(3, u32::MAX, FormatVersion::V7);
+        administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(11))));
+        let steps = theft(&world).steps();
+        waive(&mut world, if is_closed { steps } else { &[TheftStep::ShutOut] });
+        assert!(!world.state.view.is_with_thief(NodeId(11)));
+        let readers = world.state.view.nodes.iter().map(|(id, it)| (*id, it.start)).collect();
+        world.apply(Command::RaiseFormat(RaiseFormat { to: FormatVersion::V8, readers })).unwrap();
+        assert!(world.state.view.is_with_thief(NodeId(11)));
+        assert_eq!(theft(&world).awaits(TheftStep::DataKeys), !is_closed);
+        assert_eq!(theft(&world).is_open(), !is_closed);
     }
 }

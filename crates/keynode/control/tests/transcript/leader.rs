@@ -158,7 +158,7 @@ impl Run {
         })
     }
 
-    fn finish_moves(&mut self) {
+    pub fn finish_moves(&mut self) {
         for _ in 0..4 {
             self.plan();
             self.fill_groups(20);

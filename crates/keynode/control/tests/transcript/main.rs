@@ -9,6 +9,7 @@ mod leader;
 mod nodes;
 mod operators;
 mod run;
+mod thief;
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};

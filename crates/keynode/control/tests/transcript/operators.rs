@@ -128,7 +128,7 @@ impl Run {
         self.apply(command);
     }
 
-    fn rotate_access_keys(&mut self, order: Order, tenants: Vec<TenantId>) -> Command {
+    pub fn rotate_access_keys(&mut self, order: Order, tenants: Vec<TenantId>) -> Command {
         let successors = self.state.view.access_keys.keys().map(|old| {
             (old.clone(), NewSuccessor { access_key: format!("{old}+"), salt: [2; 16] })
         });
@@ -137,7 +137,7 @@ impl Run {
         Command::RotateAccessKeys(Rotation { order, tenants, overlap, is_for_tenant, successors })
     }
 
-    fn change_keys(&mut self, order: Order, tenants: &[TenantId]) -> Command {
+    pub fn change_keys(&mut self, order: Order, tenants: &[TenantId]) -> Command {
         let some = vec![self.version_of(tenants.first().copied().unwrap_or_default())];
         let change = match self.below(9) {
             0 | 1 => KeyOrder::Rotate,

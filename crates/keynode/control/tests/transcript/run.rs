@@ -17,6 +17,7 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::nodes::founder;
+use crate::thief::Thieves;
 
 pub struct Run {
     pub state: State,
@@ -33,6 +34,7 @@ pub struct Run {
     pub earlier_orders: Vec<Command>,
     /// For each command: its kind, its fate, and a hash of the reply and the encoded state.
     pub transcript: Vec<String>,
+    pub thieves: Option<Thieves>,
 }
 
 impl Run {
@@ -50,6 +52,7 @@ impl Run {
             earlier_states,
             earlier_orders,
             transcript,
+            thieves: None,
         }
     }
 
@@ -95,7 +98,11 @@ impl Run {
         }
         self.state.enter_term(self.term, self.now);
         let snapshot = self.one_in(8).then(|| Backup(self.state.clone()).encode());
+        let before = self.state.clone();
         let reply = self.state.apply(self.now, command.clone());
+        if let Some(thieves) = &mut self.thieves {
+            thieves.watch(&before, reply.is_ok().then_some(&command), &self.state);
+        }
         if let Some(snapshot) = snapshot {
             let Backup(mut replica) = Backup::decode(&snapshot).unwrap();
             assert_eq!(to_marked(&replica.apply(self.now, command.clone())), to_marked(&reply));

@@ -7,7 +7,9 @@ use crate::context::Context;
 use crate::history::now_us;
 
 /// The run's clients keep their access keys, its operator keeps the token, and its nodes keep their CAs.
-const WAIVED_STEPS: [&str; 5] = ["admin-tokens", "s3-ca", "ca", "access-keys", "sealing-keys"];
+/// Its jobs come at their own times.
+const WAIVED_STEPS: [&str; 6] =
+    ["admin-tokens", "data-keys", "s3-ca", "ca", "access-keys", "sealing-keys"];
 
 /// Returns once every tenant's key is revoked. A repeat of the order finds the same incident.
 pub async fn report_stolen_backup(context: &Context<'_>) -> Result<()> {

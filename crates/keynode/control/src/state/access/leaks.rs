@@ -57,6 +57,14 @@ impl Access {
 pub(in crate::state) fn leak_credential_key(view: &mut ClusterView) -> KeyVersion {
     let version = view.credential_version();
     view.leaked_credential_version = view.leaked_credential_version.max(Some(version));
+    if view.format >= FormatVersion::V8 {
+        // A waiver covers no later leak, also if the credential key has not been replaced since.
+        let waived =
+            view.tenants.iter().filter(|(_, it)| it.waived_credential_version >= Some(version));
+        for id in Vec::from_iter(waived.map(|(id, _)| *id)) {
+            view.tenant_mut(id).waived_credential_version = None;
+        }
+    }
     version
 }
 

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::keys::NewAccessKey;
 pub(super) use self::leaks::{leak_credential_key, note_credential_leak};
 pub(super) use self::recall::withdraw_admin;
-pub(super) use self::rights::{check_rights, is_from_responder, judges_rights};
+pub(super) use self::rights::{check_rights, defers_to_admins, judges_rights};
 pub use self::successors::{NewSuccessor, Rotation};
 pub(super) use self::tokens::{adopt_token, change_token, check_token};
 use super::stored::Stored;

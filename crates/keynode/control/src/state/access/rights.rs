@@ -9,7 +9,7 @@ use keyfall_proto::operator::{Administer, Administration, Order, TenantChange};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::FormatVersion;
 
-use crate::state::{Command, KeyOrder};
+use crate::state::{CLUSTER_ACTOR, Command, KeyOrder};
 
 fn least_role(command: &Command) -> Role {
     match command {
@@ -48,6 +48,9 @@ pub(in crate::state) fn check_rights(view: &ClusterView, command: &Command) -> C
     Ok(())
 }
 
-pub(in crate::state) fn is_from_responder(view: &ClusterView, order: &Order) -> bool {
+/// Whether the order must leave a destruction as an admin has left it. That holds for a responder's
+/// orders and for the cluster's own.
+pub(in crate::state) fn defers_to_admins(view: &ClusterView, order: &Order) -> bool {
     judges_rights(view) && order.grant().role < Role::Admin
+        || view.format >= FormatVersion::V8 && order.actor == CLUSTER_ACTOR
 }

@@ -26,6 +26,9 @@ pub enum WhyOutstanding {
     CopyOnWrite,
     /// A storage node that was down and leaving, but still a member.
     Excused(Excuse),
+    /// A storage node that was reported as stolen, and was still a member.
+    #[serde(with = "keyfall_types::only_v8")]
+    Stolen(()),
 }
 
 pub type Outstanding = (NodeId, WhyOutstanding);
@@ -69,9 +72,11 @@ impl Destroyed {
         let evicted = self.evicted.iter().map(|id| (*id, WhyOutstanding::Evicted));
         let silent = self.issued.iter().flat_map(|issued| &issued.unconfirmed);
         let kept = self.issued.iter().flat_map(|issued| &issued.copy_on_write);
+        let stolen = self.issued.iter().flat_map(|issued| &issued.stolen);
         let former = self.former_disks.iter().map(|id| (*id, WhyOutstanding::FormerDisk));
         evicted
             .chain(self.excused.iter().map(|(id, why)| (*id, WhyOutstanding::Excused(*why))))
+            .chain(stolen.map(|id| (*id, WhyOutstanding::Stolen(()))))
             .chain(silent.map(|id| (*id, WhyOutstanding::Unconfirmed)))
             .chain(former)
             .chain(kept.map(|id| (*id, WhyOutstanding::CopyOnWrite)))
@@ -153,6 +158,9 @@ impl Evidence {
 
     fn confirm_erasure(&mut self, cx: &mut Context, members: &Members, id: NodeId, serial: u64) {
         self.addenda.unconfirmed.remove(&(id, serial));
+        if incidents::is_word_void(cx.view, id) {
+            return;
+        }
         let (record, revision) = (&members[&id], self.destructions[&serial].revision);
         // A node that runs on an empty directory has erased nothing.
         let may_be_another = record.former_disks.any_since(revision)

@@ -24,7 +24,7 @@ pub use self::limits::SummedDisks;
 use super::audit::About;
 use super::context::Context;
 use super::stored::Stored;
-use super::{CLUSTER_ACTOR, Clock, DiskReport, Excuses, Keys, Members, Proof};
+use super::{CLUSTER_ACTOR, Clock, DiskReport, Excuses, Keys, Members, Proof, incidents};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Evidence {
@@ -166,6 +166,9 @@ pub struct Issued {
     /// Whether `copy_on_write` stands for any file system that is not known to overwrite in place.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub doubts_other_file_systems: bool,
+    /// The storage disks that a thief had, and that are listed for no other reason.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub stolen: Vec<NodeId>,
 }
 
 /// What the certificates share that one command issues.
@@ -241,12 +244,20 @@ impl Evidence {
         let mut copy_on_write = Vec::from_iter(self.addenda.unable_to_erase(made));
         copy_on_write.retain(|id| members[id].unerased_since.is_none_or(|left| left >= made));
         erased_on.retain(|id| !copy_on_write.contains(id));
+        let stolen = members.keys().copied().filter(|id| {
+            incidents::is_word_void(view, *id)
+                && view.is_storage(*id)
+                && !(facts.evicted.contains(id) || facts.excused.contains_key(id))
+                && members.evicted_unerased_at(view, *id).is_none_or(|left| left >= made)
+        });
+        let stolen = stolen.collect();
         let with_sealing = view.format >= FormatVersion::V3;
         facts.issued = Some(Issued {
             time: clock.now(),
             erased_on,
             unconfirmed,
             copy_on_write,
+            stolen,
             excepts_forgotten_disks: view.restoration.forgot_disks_at >= Some(made),
             heads,
             shared_heads,

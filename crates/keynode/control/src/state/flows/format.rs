@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::audit::About;
 use crate::state::context::cx;
-use crate::state::{CLUSTER_ACTOR, State, recovery};
+use crate::state::{CLUSTER_ACTOR, State, incidents, recovery};
 
 /// Raises the format to `to`. `readers` has the start of each node that runs a release which reads
 /// it.
@@ -111,6 +111,10 @@ impl State {
         }
         if reaches(FormatVersion::V7) {
             self.backups.note_keepers_of_backups();
+        }
+        if reaches(FormatVersion::V8) {
+            incidents::bring_thefts_to_format(&mut self.view);
+            self.evidence.note_theft(cx!(self));
         }
     }
 }

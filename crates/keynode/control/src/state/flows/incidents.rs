@@ -6,7 +6,7 @@ use std::sync::Arc;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Incident, Order, StepWaiver, StolenKind, Tenants};
 use keyfall_proto::view::{StepEnd, Stolen, Tenant, Theft, TheftStep};
-use keyfall_types::{KeyVersion, NodeId, TenantId};
+use keyfall_types::{FormatVersion, KeyVersion, NodeId, TenantId};
 
 use crate::state::audit::About;
 use crate::state::context::cx;
@@ -39,7 +39,7 @@ impl State {
     }
 
     pub(super) fn open_incident(&mut self, order: &Order, stolen: Stolen) -> ControlResult<()> {
-        if !self.view.open_thefts().any(|(_, it)| *it.stolen() == stolen) {
+        if !incidents::is_answered(&self.view, &stolen) {
             incidents::add_incident(
                 cx!(self),
                 order,
@@ -71,7 +71,9 @@ impl State {
         self.recovery.was_restored()
             && theft.end_of(step).is_some_and(|end| end.waiver.is_none())
             && match step {
-                TheftStep::TenantKeys => self.view.tenants.iter().any(has_stolen_key),
+                TheftStep::TenantKeys | TheftStep::DataKeys => {
+                    self.view.tenants.iter().any(has_stolen_key)
+                }
                 TheftStep::Webhook => self
                     .webhook
                     .webhook_credential()
@@ -98,7 +100,8 @@ impl State {
             TheftStep::ShutOut => self.view.stolen_disks(theft).iter().all(is_out),
             TheftStep::BackupKey => self.backups.backups_under_stolen_key(theft).is_empty(),
             _ if !theft.is_contained() => false,
-            TheftStep::TenantKeys => {
+            // A data key goes only with the tenant's key that wraps it.
+            TheftStep::TenantKeys | TheftStep::DataKeys => {
                 self.keys.tenants_with_stolen_keys(&self.view, theft).is_empty()
                     && self.evidence.uncertified().is_empty()
             }
@@ -146,7 +149,8 @@ impl State {
             return invalid(format!("incident {number} has no step {step}"));
         }
         for step in self.steps_left(&theft).into_iter().filter(|step| steps.contains(step)) {
-            if step == TheftStep::AccessKeys {
+            // The keys stay at risk, since another theft or leak may have exposed them too.
+            if step == TheftStep::AccessKeys && self.format() < FormatVersion::V8 {
                 self.waive_access_keys(order, &Tenants::All, &reason)?;
             }
             self.end_step(order, number, step, Some(reason.clone()));

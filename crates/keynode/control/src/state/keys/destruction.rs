@@ -120,8 +120,8 @@ impl Keys {
         }
     }
 
-    /// A responder destroys no revoked version that an admin may have chosen to keep. After a restore
-    /// that choice may be unknown.
+    /// Neither a responder nor the cluster destroys a revoked version that an admin may have chosen to
+    /// keep. After a restore that choice may be unknown.
     fn may_destroy(
         &self,
         view: &ClusterView,
@@ -131,7 +131,7 @@ impl Keys {
         version: KeyVersion,
     ) -> bool {
         let is_undecided = recovery.is_undecided(id, version);
-        !access::is_from_responder(view, order)
+        !access::defers_to_admins(view, order)
             || self.tenants[&id].versions[&version].is_left_to_responders && !is_undecided
     }
 

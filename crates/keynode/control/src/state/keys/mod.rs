@@ -105,7 +105,7 @@ pub struct VersionRecord {
     /// A restore has lost the time of the revocation, so `revoked` says when control learned of it.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub is_revocation_undated: bool,
-    /// A responder revoked it, and no admin has set or cancelled its destruction.
+    /// A responder or the cluster revoked it, and no admin has set or cancelled its destruction.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub is_left_to_responders: bool,
     /// A prune or a routine job revoked it, which answers no leak.

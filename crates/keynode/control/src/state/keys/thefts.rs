@@ -26,6 +26,20 @@ impl Keys {
         view.tenants.keys().copied().filter(has_one).collect()
     }
 
+    pub fn tenants_with_unrevoked_stolen_keys(
+        &self,
+        view: &ClusterView,
+        theft: &Theft,
+    ) -> Vec<TenantId> {
+        view.tenants.keys().copied().filter(|id| self.has_unrevoked(view, theft, *id)).collect()
+    }
+
+    fn has_unrevoked(&self, view: &ClusterView, theft: &Theft, id: TenantId) -> bool {
+        let tenant = &view.tenants[&id];
+        !tenant.is_emptied()
+            && self.stolen_versions(view, theft, id).any(|it| !tenant.is_fenced(it))
+    }
+
     /// Whether a routine job has revoked a version that the thief may have. Its certificate would
     /// say that no leak was reported, which a waiver of the step does not make true.
     pub(in crate::state) fn has_stolen_key_in_routine_job(
@@ -42,15 +56,12 @@ impl Keys {
     /// The tenants for which the leader should begin a job now. A routine job is not enough, since
     /// it lists no exposed objects.
     pub fn tenants_to_reprotect(&self, view: &ClusterView, theft: &Theft) -> Vec<TenantId> {
-        if !theft.is_contained() || !theft.is_open() {
+        if !theft.is_contained() || !theft.needs_watching() {
             return Vec::new();
         }
         let needs_job = |id: &TenantId| {
-            let tenant = &view.tenants[id];
             self.has_stolen_key_in_routine_job(view, theft, *id)
-                || theft.awaits(TheftStep::TenantKeys)
-                    && !tenant.is_emptied()
-                    && self.stolen_versions(view, theft, *id).any(|it| !tenant.is_fenced(it))
+                || theft.awaits(TheftStep::TenantKeys) && self.has_unrevoked(view, theft, *id)
         };
         view.tenants.keys().copied().filter(needs_job).collect()
     }

@@ -106,7 +106,7 @@ impl Keys {
         self.record_mut(id).versions[&version].revoked =
             Some(Act { incident, ..cx.clock.act(order) });
         self.record_mut(id).versions[&version].is_left_to_responders =
-            access::is_from_responder(cx.view, order);
+            access::defers_to_admins(cx.view, order);
         self.record_mut(id).versions[&version].revoked_for_gateways =
             cx.clock.time_if_leader_is_ahead(cx.view);
         cx.view.tenant_mut(id).live_keys.entry(version).and_modify(|key| key.revoked = true);

@@ -67,7 +67,7 @@ impl Members {
                 "{name} started before the cluster came to format {}; start it on this release first",
                 view.format
             )),
-            NodeChange::Resume if incidents::is_reported_stolen(view, id) => invalid(format!(
+            NodeChange::Resume if incidents::is_kept_out_as_stolen(view, id) => invalid(format!(
                 "{name} is reported as stolen, and stays out until that incident is closed; see \
                  `keyfall incident show`"
             )),
@@ -155,7 +155,10 @@ impl Members {
             return invalid("an evicted key node cannot come back; add a new one");
         }
         cx.audit(actor, "node-resume", About::Cluster, node.name.clone());
-        incidents::note_return_of_stolen(cx.view, id);
+        if actor != CLUSTER_ACTOR {
+            incidents::note_return_of_stolen(cx, actor, id);
+        }
+        incidents::note_return_in_format_7(cx.view, id);
         let record = &mut self.records[&id];
         record.stays_out = false;
         if let Some(DepartureStage::Verifying(survey)) =
@@ -174,6 +177,9 @@ impl Members {
     /// Makes the node a member, and counts its outage from now. Otherwise the outage that it was
     /// evicted for would evict it again, unless a renewal came first.
     fn readmit(&mut self, cx: &mut Context, id: NodeId) {
+        if cx.view.is_evicted(id) && incidents::is_word_void(cx.view, id) {
+            return self.keep_out(id);
+        }
         if cx.view.format >= FormatVersion::V6 && cx.view.is_evicted(id) {
             let record = &mut self.records[&id];
             record.unfit_since = record.unfit_since.and(Some(cx.clock.uptime()));
@@ -303,6 +309,9 @@ impl Members {
         id: NodeId,
     ) {
         cx.audit(actor, "node-resume", About::Cluster, cx.view.nodes[&id].name.clone());
+        if !incidents::is_kept_out_as_stolen(cx.view, id) {
+            incidents::note_return_of_stolen(cx, actor, id);
+        }
         let record = &mut self.records[&id];
         record.stays_out = false;
         // A start that has reported its erasure already would not report it again.
