@@ -64,7 +64,8 @@ fn hosts_migrate_one_at_a_time_and_a_running_node_is_refused() {
         let checkpoint = node.data_dir.join("control/1/state");
         let version =
             || u16::from_le_bytes(fs::read(&checkpoint).unwrap()[4..6].try_into().unwrap());
-        eventually("a checkpoint", || (version() >= FormatVersion::OLDEST.0).then_some(()));
+        // A file has the lowest version that loses nothing, and every risen state needs this one.
+        eventually("a checkpoint", || (version() >= FormatVersion::V6.0).then_some(()));
     }
 }
 

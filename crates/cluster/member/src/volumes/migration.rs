@@ -49,7 +49,7 @@ mod tests {
     use super::*;
     use crate::volumes::Volumes;
 
-    const OLD: [FormatVersion; 2] = [FormatVersion::V4, FormatVersion::V5];
+    const OLD: [FormatVersion; 3] = [FormatVersion::V4, FormatVersion::V5, FormatVersion::V6];
 
     fn open(disk: &MemoryDisk) -> Volumes {
         Volumes::open(Arc::new(disk.clone()), "node", NodeKind::Storage).unwrap()
@@ -74,7 +74,7 @@ mod tests {
         assert!(!needs_migration(&MemoryDisk::new(1 << 20)).unwrap());
         assert!(!needs_migration(&registered().0).unwrap());
         for format in (4..=FormatVersion::NEWEST.0).map(FormatVersion) {
-            assert_eq!(needs_migration(&directory_of(format)).unwrap(), format.0 < 6);
+            assert_eq!(needs_migration(&directory_of(format)).unwrap(), format.0 < 7);
         }
         let with_damaged_owner: &dyn Disk = &directory_of(FormatVersion::V4);
         with_damaged_owner.replace_file("owner", b"damaged").unwrap();
