@@ -34,6 +34,7 @@ UPLOAD_WITH_PROGRESS = """([url, fields]) => new Promise(resolve => {
     request.upload.onprogress = () => {};
     request.onloadend = () => resolve(request.status);
     request.open("POST", url);
+    request.setRequestHeader("X-CSRF-Token", "1");
     request.send(form);
 })"""
 
@@ -88,8 +89,41 @@ def test_a_file_name_that_does_not_read_is_refused_if_the_key_needs_it(
     latin = b'; filename="caf\xe9"'
     assert status("in/${filename}", latin) == 400
     assert status("in/${filename}", b"; filename*=UTF-8''caf%C3%A9") == 400
+    assert status("in/${filename}", b'; filename="=?utf-8?B?w7/Dvw==?="') == 400
     assert status("fixed", latin) == status("nameless${filename}", b"") == 204
     assert keys(s3) == ["fixed", "nameless"]
+
+
+@pytest.mark.parametrize("line", ["-42", "--", "\r\n"])
+def test_a_file_with_the_boundary_is_refused(tenant: Tenant, s3: S3Client, line: str) -> None:
+    for before, after in [(0, 9), (55, 70_000), (2 * MIB, 0), (55, 2 * MIB)]:
+        file = bytes(before) + f"\r\n--fixed{line}".encode() + bytes(after)
+        parts: list[Any] = [*presign(tenant, "mail").items(), ("file", ("mail", file))]
+        body, content_type = encode_multipart_formdata(parts, boundary="fixed")
+        answer = raw.send(tenant, "POST", "/data", {"Content-Type": content_type}, body)
+        assert answer.code == "MalformedPOSTRequest"
+    assert keys(s3) == []
+
+
+def test_the_files_name_is_filled_into_every_field(tenant: Tenant, s3: S3Client) -> None:
+    fields = {
+        "x-amz-meta-name": "${filename}",
+        "tagging": "<Tagging><TagSet><Tag><Key>a</Key><Value>${filename}</Value></Tag></TagSet>"
+        "</Tagging>",
+        "success_action_redirect": "https://example.com/?name=${filename}",
+    }
+    signed = presign(tenant, "a", None, *(["starts-with", f"${it}", ""] for it in fields))
+    headers, body = encode(signed | fields, b"file")
+    answer = raw.send(tenant, "POST", "/data", headers, body.replace("é +%2F".encode(), b"a +="))
+    assert parse_qs(urlsplit(answer.headers["location"]).query)["name"] == ["a +=.bin"]
+    assert s3.head_object(Bucket="data", Key="a")["Metadata"] == {"name": "a +=.bin"}
+    assert s3.get_object_tagging(Bucket="data", Key="a")["TagSet"][0]["Value"] == "a +=.bin"
+
+
+def test_a_form_has_no_more_metadata_than_a_put(tenant: Tenant, s3: S3Client) -> None:
+    many = {f"x-amz-meta-{number}": "1" for number in range(130)}
+    assert post(tenant, presign(tenant, "a", many)).code == "RequestHeaderSectionTooLarge"
+    assert keys(s3) == []
 
 
 def test_fields_describe_the_object_and_choose_the_answer(tenant: Tenant, s3: S3Client) -> None:
@@ -220,6 +254,7 @@ def test_a_browser_submits_a_form(tenant: Tenant, s3: S3Client, tmp_path: Path) 
         url, fields = f"{tenant.url}/data", presign(tenant, "${filename}")
         assert page.evaluate(UPLOAD_WITH_PROGRESS, [url, fields]) == 204
         assert page.evaluate(UPLOAD_WITH_PROGRESS, [url, fields | {"acl": "private"}]) == 403
+        assert page.evaluate(UPLOAD_WITH_PROGRESS, [url, fields | {"key": "a" * 2000}]) == 400
         s3.delete_bucket_cors(Bucket="data")
         assert page.evaluate(UPLOAD_WITH_PROGRESS, [url, fields | {"acl": "private"}]) == 0
     assert keys(s3) == ["cat.txt", file.name]

@@ -151,13 +151,16 @@ def test_an_upload_that_breaks_off_makes_no_object(tenant: Tenant, s3: S3Client)
 
 
 @pytest.mark.usefixtures("s3")
-def test_a_connection_ends_with_an_upload_that_got_no_100_continue(tenant: Tenant) -> None:
-    """The AWS CLI would take this answer's status for that of its next upload."""
+def test_an_empty_upload_gets_its_100_continue(tenant: Tenant) -> None:
+    """The AWS CLI would otherwise take this answer's status for that of its next upload."""
     with closing(raw.connect(tenant)) as connection:
         headers = raw.sign(tenant, "PUT", "/data/a") | {"Expect": "100-continue"}
-        connection.request("PUT", "/data/a", b"", headers)
-        response = connection.getresponse()
-        assert (response.status, response.will_close) == (200, True)
+        for _ in range(2):
+            connection.request("PUT", "/data/a", b"", headers)
+            with connection.sock.makefile("rb", buffering=0) as unread:
+                assert unread.readline() + unread.readline() == b"HTTP/1.1 100 Continue\r\n\r\n"
+            response = connection.getresponse()
+            assert (response.status, response.read()) == (200, b"")
 
 
 def test_a_carriage_return_in_a_key_survives_an_xml_parser(tenant: Tenant, s3: S3Client) -> None:
@@ -209,3 +212,14 @@ def test_encryption_is_reported_as_it_was_asked_for(s3: S3Client, asked: dict[st
     expected = {"ServerSideEncryption": "AES256"} | asked
     assert expected.items() <= s3.put_object(Bucket="data", Key="a", **asked).items()
     assert expected.items() <= s3.head_object(Bucket="data", Key="a").items()
+
+
+def test_a_304_has_the_headers_that_its_url_asks_for(tenant: Tenant, s3: S3Client) -> None:
+    """A browser takes them into its cache, and would then show an attachment as a page."""
+    own: Any = {"CacheControl": "max-age=9999", "ContentDisposition": "inline"}
+    etag = s3.put_object(Bucket="data", Key="a", Body=b"a", **own)["ETag"]
+    asked = {"ResponseCacheControl": "no-cache", "ResponseContentDisposition": "attachment"}
+    url = tenant.presign("get_object", Bucket="data", Key="a", **asked)
+    answer = raw.send(tenant, "GET", url, {"If-None-Match": etag})
+    found = [answer.headers.get(name) for name in ("cache-control", "content-disposition")]
+    assert (answer.status, found) == (304, ["no-cache", "attachment"])

@@ -147,9 +147,13 @@ impl TryFrom<String> for AddressRange {
     fn try_from(text: String) -> Result<Self, String> {
         let (first, bits) = text.split_once('/').map_or((&*text, None), |it| (it.0, Some(it.1)));
         let range = first.parse().ok().and_then(|first: IpAddr| {
-            let all = if first.is_ipv4() { 32 } else { 128 };
+            let all: u32 = if first.is_ipv4() { 32 } else { 128 };
             let fixed_bits = bits.map_or(Some(all), |bits| bits.parse().ok())?;
-            (fixed_bits <= all).then_some(Self { first, fixed_bits })
+            // Peers are compared as IPv4 addresses even if they come in IPv6's form.
+            let first = first.to_canonical();
+            let mapping_bits = if first.is_ipv4() { all - 32 } else { 0 };
+            (fixed_bits <= all)
+                .then_some(Self { first, fixed_bits: fixed_bits.checked_sub(mapping_bits)? })
         });
         range.ok_or_else(|| format!("{text:?} is no IP address, nor a network such as 10.0.0.0/24"))
     }

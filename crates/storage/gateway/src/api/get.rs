@@ -115,7 +115,7 @@ impl Caller {
             (object, found) = self.find(read.name.clone(), version, wanted(Selection::All)).await?;
         }
         check_conditions(request, &object, &found)?;
-        let mut headers = object_headers(&object, &found);
+        let mut headers = headers_as_asked(request, &object, &found);
         let selected = found.selected.ok_or_else(|| unsatisfiable(selection, object.size))?;
         describe_selection(&mut headers, &object, selection, &selected, read.with_checksum);
         let current = (object.size, &object.attributes.tags, found.version.modified);
@@ -126,12 +126,6 @@ impl Caller {
             current,
         )
         .await;
-        for (name, value) in request {
-            let name = name.as_str().strip_prefix("response-");
-            if let Some(name) = CONTENT_HEADERS.into_iter().find(|known| Some(*known) == name) {
-                headers.insert(name, value.clone());
-            }
-        }
         Ok((headers, selected))
     }
 
@@ -178,9 +172,21 @@ fn check_conditions(request: &HeaderMap, object: &Object, found: &Found) -> S3Re
         Verdict::Proceed => Ok(()),
         Verdict::Failed => Err(refused(Refusal::PreconditionFailed)),
         Verdict::NotModified => {
-            Err(with_headers(s3_error!(NotModified), object_headers(object, found)))
+            Err(with_headers(s3_error!(NotModified), headers_as_asked(request, object, found)))
         }
     }
+}
+
+/// A 304 needs the `response-*` overrides too, since a browser takes its headers into the cached answer.
+fn headers_as_asked(request: &HeaderMap, object: &Object, found: &Found) -> HeaderMap {
+    let mut headers = object_headers(object, found);
+    for (name, value) in request {
+        let name = name.as_str().strip_prefix("response-");
+        if let Some(name) = CONTENT_HEADERS.into_iter().find(|known| Some(*known) == name) {
+            headers.insert(name, value.clone());
+        }
+    }
+    headers
 }
 
 fn selection(headers: &HeaderMap, part_number: Option<i32>) -> S3Result<Selection> {

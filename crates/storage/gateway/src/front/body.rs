@@ -290,8 +290,10 @@ impl RequestBody {
             ready!(self.allowance.poll_exhausted(cx));
             return Poll::Ready(Err(s3_error!(RequestTimeout, "The body arrived too slowly.")));
         };
-        let frame =
-            frame.transpose().map_err(|_| s3_error!(IncompleteBody, "The body broke off."))?;
+        let frame = frame.transpose().map_err(|error| match error.downcast::<s3s::S3Error>() {
+            Ok(refusal) => *refusal,
+            Err(_) => s3_error!(IncompleteBody, "The body broke off."),
+        })?;
         let bytes = frame.map(|frame| frame.into_data().unwrap_or_default());
         let received = bytes.as_deref().unwrap_or_default();
         let mut state = self.exchange.lock();

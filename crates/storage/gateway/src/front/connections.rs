@@ -11,26 +11,27 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
-use http::header::{CONNECTION, CONTENT_LENGTH};
-use http::{HeaderValue, Request};
+use http::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
+use http::{HeaderValue, Request, Version};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keyfall_net::Turnover;
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustls::ProtocolVersion;
 use s3s::HttpResponse;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::Front;
 use super::logging::Connection;
-use super::proxy_protocol::read_client;
+use super::proxy_protocol::{begins_with_header, read_client};
 use super::slow_clients::{WriteTimeout, discard_rest};
 use super::unparsed::{Answer, Answers, Identifying};
 use crate::api::number_header;
@@ -43,6 +44,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long the rest of a refused body is read, even though its connection is wanted for another.
 const LEAST_LINGER: Duration = Duration::from_secs(1);
 const LONGEST_LINGER: Duration = Duration::from_mins(15);
+/// Anyone can send a PROXY header, and must not fill the log so.
+const WARN_EVERY: Duration = Duration::from_secs(10);
 const TLS_RECORD_BYTES: u64 = 16 << 10;
 /// TLS 1.2 cannot change keys, and breaks off after 2^24 records of AES-GCM. This leaves most of
 /// them to a connection's last answer.
@@ -59,6 +62,7 @@ struct Server {
     stop: Stop,
     turnover: Turnover,
     has_most_connections: AtomicBool,
+    warned_of_header: Mutex<Option<Instant>>,
 }
 
 /// The two steps of a stop.
@@ -96,8 +100,9 @@ pub(crate) async fn serve(
     front: Arc<Front>,
     stop: Stop,
 ) {
-    let (turnover, has_most_connections) = Default::default();
-    let server = Arc::new(Server { front, tls, stop, turnover, has_most_connections });
+    let (turnover, has_most_connections, warned_of_header) = Default::default();
+    let server =
+        Arc::new(Server { front, tls, stop, turnover, has_most_connections, warned_of_header });
     let mut connections = JoinSet::new();
     let accept = async {
         loop {
@@ -151,18 +156,36 @@ impl Server {
     /// A listed balancer must send its header. Otherwise its clients could send one of their own.
     async fn client_of(&self, stream: &mut TcpStream) -> io::Result<IpAddr> {
         let peer = stream.peer_addr()?.ip().to_canonical();
-        if !self.front.proxy_protocol_from.iter().any(|range| range.contains(peer)) {
-            return Ok(peer);
-        }
+        let is_listed = self.front.proxy_protocol_from.iter().any(|range| range.contains(peer));
+        let read = async {
+            match is_listed {
+                true => read_client(stream).await,
+                false if begins_with_header(stream).await? => {
+                    Err(io::ErrorKind::InvalidData.into())
+                }
+                false => Ok(None),
+            }
+        };
         let client = tokio::select! {
-            client = timeout(self.front.limits.client_timeout, read_client(stream)) => client?,
+            client = timeout(self.front.limits.client_timeout, read) => client?,
             () = self.asked_to_close() => Err(io::ErrorKind::ConnectionAborted.into()),
         };
         if client.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
-            let advice = "have it send one, or take it out of `s3.proxy_protocol_from`";
-            tracing::warn!(%peer, "closed a connection that began with no PROXY header; {advice}");
+            self.warn_of_header(peer, is_listed);
         }
         Ok(client?.unwrap_or(peer))
+    }
+
+    fn warn_of_header(&self, peer: IpAddr, is_listed: bool) {
+        let mut warned = self.warned_of_header.lock();
+        if is_listed {
+            let advice = "have it send one, or take it out of `s3.proxy_protocol_from`";
+            tracing::warn!(%peer, "closed a connection that began with no PROXY header; {advice}");
+        } else if warned.is_none_or(|at| at.elapsed() >= WARN_EVERY) {
+            *warned = Some(Instant::now());
+            let advice = "if that is your balancer, add it to `s3.proxy_protocol_from`";
+            tracing::warn!(%peer, "closed a connection that began with a PROXY header; {advice}");
+        }
     }
 
     async fn converse(
@@ -175,11 +198,19 @@ impl Server {
         let has_asked = AtomicBool::new(false);
         let answers = Arc::<Answers>::default();
         let respond = |mut request: Request<Incoming>| async {
+            // hyper sends no `100 Continue` for an empty body. Without one, the AWS CLI keeps this
+            // answer's status for its next upload on the connection, whatever becomes of that.
+            let lacks_continue = request.body().is_end_stream()
+                && request.headers().contains_key(EXPECT)
+                && !(request.version() == Version::HTTP_11 && answers.try_continue());
             let answer = Answer::begin(&answers);
             request.extensions_mut().insert(Connection { peer, is_tls: tls.is_some() });
             has_asked.store(true, Ordering::Relaxed);
             let mut response = self.front.handle(request.map(Into::into)).await;
-            if records_left.end_with(&response) || self.stop.announced.load(Ordering::Relaxed) {
+            if lacks_continue
+                || records_left.end_with(&response)
+                || self.stop.announced.load(Ordering::Relaxed)
+            {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             Ok::<_, Infallible>(response.map(|body| answer.with(body)))

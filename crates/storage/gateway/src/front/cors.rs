@@ -17,7 +17,7 @@ use s3s::{HttpResponse, S3Result};
 
 use super::Front;
 use super::access::view_for_key;
-use super::form::Form;
+use super::form::{Form, is_unsigned_wish};
 use super::guards::Parameters;
 use crate::data::Failure;
 use crate::error::custom;
@@ -86,7 +86,10 @@ pub(super) fn answer_preflight(
             "A CORS preflight needs Origin and Access-Control-Request-Method.",
         ))
     } else if claimed_access_key(head, parameters).is_none() {
-        forbidden("CORS needs a presigned URL, since only that tells whose bucket is meant.")
+        forbidden(
+            "CORS needs a presigned URL, since only that tells whose bucket is meant. A form needs none, \
+             but may not have the headers Authorization, x-amz-* and If-*.",
+        )
     } else {
         forbidden("No CORS rule of the bucket allows this origin, method and headers.")
     }
@@ -117,13 +120,11 @@ impl<'a> Wish<'a> {
     /// A page may post a form to any site unasked, but an uploader's progress bar makes the browser
     /// ask. Only the form itself tells whose bucket is meant, so its rules judge the form's answer.
     fn granted_to_any_form(&self, head: &Parts) -> Option<HeaderMap> {
-        let is_idle = |name: &&str| {
-            ["cache-control", "x-requested-with"].iter().any(|it| it.eq_ignore_ascii_case(name))
-        };
+        let is_heeded = |name: &str| name == AUTHORIZATION || is_unsigned_wish(name);
         let rule = CorsRule { methods: vec!["POST".into()], ..CorsRule::default() };
         (head.method == Method::OPTIONS
             && self.method == "POST"
-            && self.headers.iter().all(is_idle))
+            && !self.headers.iter().any(|name| is_heeded(&name.to_ascii_lowercase())))
         .then(|| self.granted_by(&rule))
     }
 

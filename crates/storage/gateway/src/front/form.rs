@@ -3,18 +3,15 @@
 //! The front turns a form into the PUT that it stands for, so one path checks the rights and limits
 //! of both and streams both to the stores. s3s would hold the whole file in memory.
 
-use std::io;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HOST, LOCATION};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use http_body_util::StreamBody;
-use hyper::body::Frame;
 use keyfall_proto::metadata::is_metadata;
 use percent_encoding::utf8_percent_encode;
 use quick_xml::escape::escape;
@@ -23,11 +20,12 @@ use s3s::xml::Deserialize;
 use s3s::{Body, HttpResponse, S3Error, S3Result, StdError, s3_error};
 
 use super::documents;
+use super::form_file::FormParser;
 use super::form_policy::{Fields, Policy};
 use super::guards::{self, Domain};
 use super::signature::ESCAPED;
 use crate::api::number_header;
-use crate::config::{MAX_BODY_BYTES, MAX_FORM_BYTES, MAX_KEY_BYTES};
+use crate::config::{MAX_FORM_BYTES, MAX_KEY_BYTES};
 use crate::error::lacking;
 
 pub(super) const OPERATION: &str = "PostObject";
@@ -52,12 +50,14 @@ const HEADER_FIELDS: [&str; 8] = [
 
 /// A form that has been read up to its file.
 pub(super) struct Form {
-    /// They include `bucket` and `key`.
+    /// They include `bucket`, and `key` unless there is a `refusal`.
     pub fields: Fields,
     /// Of the whole form, so the file is shorter.
     length: u64,
     /// The URL of the bucket, with a final slash.
     bucket_url: String,
+    /// It waits until the CORS rules are known, so that a page can read it.
+    pub refusal: Option<S3Error>,
 }
 
 /// What a form wants to be told once its file is stored.
@@ -83,6 +83,10 @@ pub(super) fn is_form(head: &Parts) -> bool {
 
 fn malformed() -> S3Error {
     s3_error!(MalformedPOSTRequest, "The body is no well-formed multipart/form-data.")
+}
+
+fn too_many_fields() -> S3Error {
+    s3_error!(MaxPostPreDataLengthExceededError, "A form's fields exceed 64 KiB.")
 }
 
 fn too_large(most: u64) -> S3Error {
@@ -128,7 +132,6 @@ impl Form {
         refuse_unsigned_wishes(head)?;
         let length = number_header(&head.headers, CONTENT_LENGTH.as_str())
             .ok_or_else(|| s3_error!(MissingContentLength, "A form needs a Content-Length."))?;
-        check_length(length, MAX_BODY_BYTES)?;
         let boundary = multer::parse_boundary(text(CONTENT_TYPE).unwrap_or_default());
         let boundary = boundary.map_err(|_| malformed())?;
 
@@ -142,9 +145,10 @@ impl Form {
         let (release, released) = oneshot::channel::<()>();
         let rest = released.map(|_| stream::iter([Ok::<_, StdError>(beyond)]).chain(body));
         let all = stream::iter([Ok(start)]).chain(rest.flatten_stream());
-        let found = read_fields(multer::Multipart::new(all, boundary)).now_or_never();
+        let mut parser = FormParser::new(all, boundary, length);
+        let found = read_fields(&mut parser.parts).now_or_never();
         let (mut fields, file) = found.ok_or_else(|| match is_cut {
-            true => s3_error!(MaxPostPreDataLengthExceededError, "A form's fields exceed 64 KiB."),
+            true => too_many_fields(),
             false => malformed(),
         })??;
         _ = release.send(());
@@ -153,11 +157,8 @@ impl Form {
         {
             return Err(s3_error!(AccessDenied, "The form and its URL name different buckets."));
         }
-        let key = fields.get("key").map(|key| with_file_name(key, name_of(&file)));
-        let key = key.transpose()?.filter(|key| !key.is_empty());
-        let key =
-            key.ok_or_else(|| s3_error!(InvalidArgument, "A form needs a key before its file."))?;
-        fields.insert("key".into(), key);
+        let refusal =
+            fill_in_file_name(&mut fields, name_of(&file)).and_then(|()| check_key(&fields)).err();
         let is_tls =
             head.extensions.get::<super::logging::Connection>().is_some_and(|it| it.is_tls);
         let is_tls =
@@ -168,8 +169,7 @@ impl Form {
             text(HOST).unwrap_or_default(),
             head.uri.path().trim_end_matches('/')
         );
-        let file = StreamBody::new(file.map_ok(Frame::data).map_err(io::Error::other));
-        Ok((Self { fields, length, bucket_url }, Body::http_body_unsync(file)))
+        Ok((Self { fields, length, bucket_url, refusal }, parser.into_body(file)))
     }
 
     pub fn field(&self, name: &str) -> Option<&str> {
@@ -181,7 +181,10 @@ impl Form {
     }
 
     pub fn path(&self) -> S3Path {
-        S3Path::object(&self.fields["bucket"], &self.fields["key"])
+        match self.refusal {
+            None => S3Path::object(&self.fields["bucket"], &self.fields["key"]),
+            Some(_) => S3Path::bucket(&self.fields["bucket"]),
+        }
     }
 
     /// Checks the policy, and makes `head` that of the PUT. Its `Content-Length` is only a bound.
@@ -197,6 +200,7 @@ impl Form {
             format!("/{bucket}/{escaped_key}").try_into().map_err(|_| s3_error!(InvalidURI))?;
         head.headers = self.headers()?;
         head.headers.insert(CONTENT_LENGTH, self.length.min(*policy.sizes.end()).into());
+        guards::check_size(head)?;
         let status = match self.field("success_action_status") {
             Some("200") => StatusCode::OK,
             Some("201") => StatusCode::CREATED,
@@ -242,10 +246,13 @@ fn asks_something(name: &str) -> bool {
     name.starts_with("x-amz-") || name.starts_with("if-")
 }
 
-/// The policy covers only fields.
+/// Of a header's name, in lower case. The policy covers only fields.
+pub(super) fn is_unsigned_wish(name: &str) -> bool {
+    asks_something(name) && name != "x-amz-user-agent"
+}
+
 fn refuse_unsigned_wishes(head: &Parts) -> S3Result {
-    let is_wish = |name: &&HeaderName| asks_something(name.as_str()) && *name != "x-amz-user-agent";
-    if let Some(name) = head.headers.keys().find(is_wish) {
+    if let Some(name) = head.headers.keys().find(|name| is_unsigned_wish(name.as_str())) {
         return Err(lacking(format_args!("the header {name} with a form; send it as a field")));
     }
     match guards::parameters(&head.uri).next() {
@@ -266,9 +273,8 @@ async fn read_start(body: &mut Body) -> S3Result<Bytes> {
     Ok(start.freeze())
 }
 
-/// As in S3, whatever follows the file is ignored.
 async fn read_fields(
-    mut form: multer::Multipart<'static>,
+    form: &mut multer::Multipart<'static>,
 ) -> S3Result<(Fields, multer::Field<'static>)> {
     let mut fields = Fields::new();
     while let Some(field) = form.next_field().await.map_err(|_| malformed())? {
@@ -291,6 +297,8 @@ fn name_of<'a>(file: &'a multer::Field<'_>) -> Option<&'a str> {
     const PARAMETER: &[u8] = b"filename";
     let disposition = file.headers().get(CONTENT_DISPOSITION)?.as_bytes();
     match file.file_name() {
+        // Such a name is encoded as in a mail, and may have a slash that is none.
+        Some(path) if path.starts_with("=?") && path.ends_with("?=") => None,
         Some(path) => path.rsplit(['/', '\\']).next(),
         None if disposition
             .windows(PARAMETER.len())
@@ -302,20 +310,42 @@ fn name_of<'a>(file: &'a multer::Field<'_>) -> Option<&'a str> {
     }
 }
 
-fn with_file_name(key: &str, name: Option<&str>) -> S3Result<String> {
-    const VARIABLE: &str = "${filename}";
-    let uses = key.matches(VARIABLE).count();
-    // Files whose names were dropped would all get one key, and replace each other.
-    let name = name.or((uses == 0).then_some("")).ok_or_else(|| {
-        s3_error!(
-            InvalidArgument,
-            "The key needs the file's name. Send it as `filename`, in UTF-8."
-        )
-    })?;
-    if key.len() - uses * VARIABLE.len() + uses * name.len() > MAX_KEY_BYTES {
-        return Err(s3_error!(KeyTooLongError, "A key has at most {MAX_KEY_BYTES} bytes."));
+fn check_key(fields: &Fields) -> S3Result {
+    match fields.get("key").map_or(0, String::len) {
+        0 => Err(s3_error!(InvalidArgument, "A form needs a key before its file.")),
+        1..=MAX_KEY_BYTES => Ok(()),
+        _ => Err(s3_error!(KeyTooLongError, "A key has at most {MAX_KEY_BYTES} bytes.")),
     }
-    Ok(key.replace(VARIABLE, name))
+}
+
+fn fill_in_file_name(fields: &mut Fields, name: Option<&str>) -> S3Result {
+    const VARIABLE: &str = "${filename}";
+    let mut bytes: usize = fields.values().map(String::len).sum();
+    let is_signed = |field: &str| field == "policy" || SIGNATURE_FIELDS.contains(&field);
+    for (field, value) in fields.iter_mut().filter(|(field, _)| !is_signed(field)) {
+        let uses = value.matches(VARIABLE).count();
+        if uses == 0 {
+            continue;
+        }
+        // Files whose names were dropped would all get one key, and replace each other.
+        let name = name.ok_or_else(|| {
+            s3_error!(
+                InvalidArgument,
+                "The field {field:?} needs the file's name. Send it as `filename`, in UTF-8."
+            )
+        })?;
+        let name = match field.as_str() {
+            "tagging" => escape(name),
+            "success_action_redirect" | "redirect" => utf8_percent_encode(name, ESCAPED).into(),
+            _ => name.into(),
+        };
+        bytes = bytes - uses * VARIABLE.len() + uses * name.len();
+        if bytes > MAX_FORM_BYTES {
+            return Err(too_many_fields());
+        }
+        *value = value.replace(VARIABLE, &name);
+    }
+    Ok(())
 }
 
 fn tags_as_header(xml: &str) -> S3Result<String> {

@@ -45,13 +45,37 @@ fn size(value: &Value) -> S3Result<u64> {
     size.ok_or_else(|| invalid("needs two whole numbers in content-length-range"))
 }
 
+/// S3's notation also has a comma after the last entry, and the escapes `\$` and `\v`.
+fn as_strict_json(text: &[u8]) -> Vec<u8> {
+    let (mut strict, mut is_in_string, mut bytes) = (Vec::new(), false, text.iter().copied());
+    while let Some(byte) = bytes.next() {
+        let is_closed_next =
+            || matches!(bytes.clone().find(|it| !it.is_ascii_whitespace()), Some(b']' | b'}'));
+        match byte {
+            b'\\' if is_in_string => match bytes.next() {
+                Some(b'$') => strict.push(b'$'),
+                Some(b'v') => strict.extend(br"\u000b"),
+                other => strict.extend([byte].into_iter().chain(other)),
+            },
+            b',' if !is_in_string && is_closed_next() => strict.push(b' '),
+            _ => strict.push(byte),
+        }
+        is_in_string ^= byte == b'"';
+    }
+    strict
+}
+
 impl Policy {
     /// A condition that Keyfall does not understand is an error, since it could not be enforced.
     pub fn parse(base64: &str) -> S3Result<Self> {
         let base64 = String::from_iter(base64.split_ascii_whitespace());
         let json = BASE64_STANDARD.decode(base64).map_err(|_| invalid("is not base64"))?;
-        let Document { expiration, conditions } = serde_json::from_slice(&json)
-            .map_err(|_| invalid("must be JSON with just `expiration` and `conditions`"))?;
+        let Document { expiration, conditions } = serde_json::from_slice(&as_strict_json(&json))
+            .map_err(|cause| {
+                invalid(format_args!(
+                    "must be JSON with just `expiration` and `conditions`: {cause}"
+                ))
+            })?;
         let expires_at = dates::parse_iso(&expiration).filter(|_| expiration.contains('T'));
         let expires_at = expires_at.ok_or_else(|| invalid("needs an ISO 8601 expiration"))?;
         let mut policy = Self { expires_at, sizes: 0..=MAX_BODY_BYTES, conditions: Vec::new() };
@@ -157,6 +181,13 @@ mod tests {
         assert!(allows(both, &[("key", "a/b"), ("x-ignore-token", "1"), ("policy", "")]));
         assert!(allows(r#"["starts-with", "$acl", ""]"#, &[]));
         assert!(allows(r#"{"success_action_status": 201}"#, &[("success_action_status", "201")]));
+    }
+
+    #[test]
+    fn the_notation_of_s3s_manual_is_taken_and_enforced() {
+        let conditions = r#"["eq", "\$key", "\$5\v\\$\",]",], "#;
+        assert!(allows(conditions, &[("key", "$5\u{b}\\$\",]")]));
+        assert!(!allows(conditions, &[("key", "other")]));
     }
 
     #[test]

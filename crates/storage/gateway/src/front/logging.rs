@@ -1,5 +1,6 @@
 //! Makes each request's record for the access log, and counts it for its tenant's bill.
 
+use std::borrow::Cow;
 use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -159,7 +160,8 @@ impl LogEntry {
     }
 
     fn claimed_key(&self) -> Option<String> {
-        let header = self.authorization.as_ref().and_then(|value| value.to_str().ok());
+        let header = self.authorization.as_ref().map(text_of);
+        let header = header.as_deref();
         let of_version_4 = || {
             let credential =
                 header.and_then(|text| Some(text.split_once("Credential=")?.1.to_owned()));
@@ -173,7 +175,7 @@ impl LogEntry {
 
     /// For a copy that was refused before it had found its source.
     fn claimed_source(&self) -> Option<LoggedObject> {
-        let source = CopySource::parse(self.copy_source.as_ref()?.to_str().ok()?).ok()?;
+        let source = CopySource::parse(&text_of(self.copy_source.as_ref()?)).ok()?;
         let CopySource::Bucket { bucket, key, version_id } = source else { return None };
         let version_id = version_id.filter(|id| id.len() <= MAX_ID_BYTES).map(String::from);
         Some(LoggedObject { bucket: bucket.into(), key: key.into(), version_id, status: None })
@@ -182,8 +184,8 @@ impl LogEntry {
     /// For a request that was refused before s3s read it.
     fn guess_target(&self) -> Option<Target> {
         let host = self.host.as_ref().zip(self.front.domain.as_ref());
-        let bucket = host.and_then(|(host, domain)| domain.bucket_in(host.to_str().ok()?));
-        let path = percent_decode_str(self.uri.path()).decode_utf8().ok()?;
+        let bucket = host.and_then(|(host, domain)| domain.bucket_in(&text_of(host)));
+        let path = percent_decode_str(self.uri.path()).decode_utf8_lossy();
         let path = parse_virtual_hosted_style(bucket.as_deref(), &path).ok()?;
         let is_plain = guards::parameters(&self.uri).all(|(name, _)| {
             ["versionId", "x-id", "X-Amz-", "response-"].iter().any(|it| name.starts_with(it))
@@ -319,16 +321,22 @@ fn copy_source(request: &Request<Body>) -> Option<HeaderValue> {
     })
 }
 
+/// One odd byte must not hide the rest of a header from the log.
+fn text_of(value: &HeaderValue) -> Cow<'_, str> {
+    String::from_utf8_lossy(value.as_bytes())
+}
+
 /// Each proxy adds its own client at the end of `X-Forwarded-For`. Whatever comes before the last
 /// address that is no trusted proxy's may be made up.
 fn client_address(peer: IpAddr, headers: &HeaderMap, proxies: &[AddressRange]) -> IpAddr {
-    let lines = headers.get_all("x-forwarded-for").into_iter().rev();
-    let mut hops = lines.flat_map(|line| line.to_str().unwrap_or("").rsplit(',').map(str::trim));
+    let lines = Vec::from_iter(headers.get_all("x-forwarded-for").into_iter().map(text_of));
+    let mut hops = lines.iter().rev().flat_map(|line| line.rsplit(',').map(str::trim));
     let with_port = |hop: &str| hop.parse::<std::net::SocketAddr>().ok().map(|it| it.ip());
     let mut address = peer.to_canonical();
     while proxies.iter().any(|range| range.contains(address))
-        && let Some(earlier) =
-            hops.next().and_then(|hop| hop.parse().ok().or_else(|| with_port(hop)))
+        && let Some(earlier) = hops
+            .next()
+            .and_then(|hop| hop.trim_matches(['[', ']']).parse().ok().or_else(|| with_port(hop)))
     {
         address = earlier.to_canonical();
     }
@@ -341,17 +349,23 @@ mod tests {
 
     #[test]
     fn only_a_listed_proxy_is_believed_about_its_client() {
-        let proxies =
-            ["10.0.0.0/24", "fd00::1"].map(|it| AddressRange::try_from(it.to_owned()).unwrap());
+        let proxies = ["10.0.0.0/24", "fd00::1", "::ffff:10.9.0.0/120"]
+            .map(|it| AddressRange::try_from(it.to_owned()).unwrap());
         let client = |peer: &str, lines: &[&str]| {
             let mut headers = HeaderMap::new();
-            lines.iter().for_each(|it| _ = headers.append("x-forwarded-for", it.parse().unwrap()));
+            lines.iter().for_each(|it| {
+                _ = headers
+                    .append("x-forwarded-for", HeaderValue::from_bytes(it.as_bytes()).unwrap())
+            });
             client_address(peer.parse().unwrap(), &headers, &proxies).to_string()
         };
         assert_eq!(client("10.0.1.1", &["192.0.2.1"]), "10.0.1.1");
         assert_eq!(client("::ffff:10.0.0.9", &["192.0.2.66, 192.0.2.1"]), "192.0.2.1");
         assert_eq!(client("fd00::1", &["192.0.2.66", "192.0.2.1:80, 10.0.0.2"]), "192.0.2.1");
         assert_eq!(client("10.0.0.9", &["192.0.2.66, unknown"]), "10.0.0.9");
+        assert_eq!(client("10.0.0.9", &["é, 192.0.2.1"]), "192.0.2.1");
+        assert_eq!(client("10.9.0.9", &["[2001:db8::1]"]), "2001:db8::1");
+        assert_eq!(client("10.9.1.9", &["192.0.2.1"]), "10.9.1.9");
         assert!(
             ["10.0.0.0/33", "proxy"]
                 .iter()

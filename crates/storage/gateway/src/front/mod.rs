@@ -8,6 +8,7 @@ mod cors;
 mod documents;
 mod early_answer;
 mod form;
+mod form_file;
 mod form_policy;
 mod guards;
 mod key_watch;
@@ -27,7 +28,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use http::header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, DATE, EXPECT};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
-use hyper::body::Body as _;
 use keyfall_access_log::Recorder;
 use keyfall_key_client::KeyClient;
 use keyfall_member::Member;
@@ -141,10 +141,6 @@ impl Front {
     pub async fn handle(self: &Arc<Self>, request: Request<Body>) -> HttpResponse {
         let started = Instant::now();
         let method = request.method().clone();
-        // hyper sends no `100 Continue` for an empty body. The AWS CLI then keeps this answer's status
-        // for the next upload on the connection, whatever becomes of that one.
-        let skips_continue =
-            request.body().is_end_stream() && request.headers().contains_key(EXPECT);
         let condition = api::sole_condition(request.headers());
         let exchange = Exchange::new(request.body());
         let mut entry = logging::LogEntry::begin(self, &request, &exchange);
@@ -166,8 +162,8 @@ impl Front {
         if status.as_u16() >= 400 {
             headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
         }
-        // Nothing reads what follows the file of a form.
-        if state.body_unread || skips_continue || state.is_form {
+        // Nothing reads what follows a form's closing delimiter.
+        if state.body_unread || state.is_form {
             headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
         let sent_bytes =
@@ -272,6 +268,9 @@ impl Front {
         let cors_headers = self.cors_headers(&head, &parameters, form.as_ref()).await?;
         let is_allowed = cors_headers.is_some();
         exchange.lock().cors_headers = cors_headers;
+        if let Some(refusal) = form.as_mut().and_then(|form| form.refusal.take()) {
+            return Err(refusal);
+        }
         if head.method == Method::OPTIONS {
             return cors::answer_preflight(&head, &parameters, is_allowed);
         }

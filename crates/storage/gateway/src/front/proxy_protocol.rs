@@ -7,6 +7,15 @@ use proxy_header::{Error, ParseConfig, ProxyHeader};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
+const VERSION_2: &[u8] = b"\r\n\r\n\0\r\nQUIT\n";
+
+/// Takes no byte. A header that arrives in smaller pieces than its signature is missed.
+pub(super) async fn begins_with_header(stream: &TcpStream) -> io::Result<bool> {
+    let mut start = [0; VERSION_2.len()];
+    stream.peek(&mut start).await?;
+    Ok(start == VERSION_2 || start.starts_with(b"PROXY "))
+}
+
 /// Takes the header from the stream, and no byte after it. A balancer's own check names no client.
 pub(super) async fn read_client(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
     let config = ParseConfig { include_tlvs: false, ..ParseConfig::default() };
@@ -34,8 +43,6 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-
-    const VERSION_2: &[u8] = b"\r\n\r\n\0\r\nQUIT\n";
 
     /// Sends `bytes` in pieces of `step`. Returns the client, and what is left in the stream.
     async fn read(bytes: &[u8], step: usize) -> io::Result<(Option<String>, Vec<u8>)> {

@@ -1,6 +1,5 @@
-//! Gives a request id to the refusals that hyper writes itself, of requests that it cannot parse.
-//!
-//! hyper has no hook for those. They are all that it writes while no answer is under way.
+//! Writes what hyper has no hook for: `100 Continue` for an empty body, and a request id in hyper's own
+//! refusals of requests that it cannot parse. Those are all that it writes while no answer is under way.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -23,6 +22,16 @@ pub(super) struct Answers {
     open: AtomicUsize,
     /// hyper may still have bytes of one in its buffer.
     are_unflushed: AtomicBool,
+    owes_continue: AtomicBool,
+}
+
+impl Answers {
+    /// Puts `100 Continue` before the next answer. False if an earlier answer is still on its way.
+    pub fn try_continue(&self) -> bool {
+        let is_next = !self.are_unflushed.load(Relaxed);
+        self.owes_continue.store(is_next, Relaxed);
+        is_next
+    }
 }
 
 /// A body that counts as open until it is dropped.
@@ -74,13 +83,13 @@ impl hyper::body::Body for Answer {
 pub(super) struct Identifying<S> {
     stream: S,
     answers: Arc<Answers>,
-    /// What is left to send of a refusal. hyper flushes it, and writes nothing after it.
-    refusal: Bytes,
+    /// It goes out before hyper's next write or flush.
+    own: Bytes,
 }
 
 impl<S> Identifying<S> {
     pub fn new(stream: S, answers: Arc<Answers>) -> Self {
-        Self { stream, answers, refusal: Bytes::new() }
+        Self { stream, answers, own: Bytes::new() }
     }
 
     fn take_if_refusal(&mut self, bytes: &[u8]) -> Option<usize> {
@@ -91,8 +100,20 @@ impl<S> Identifying<S> {
         let request_id = request_id_text(rand::random());
         tracing::info!(request_id, "refused a request that cannot be parsed");
         let end = format!("\r\n{REQUEST_ID}: {request_id}\r\n\r\n");
-        self.refusal = [head, end.as_bytes()].concat().into();
+        self.own = [head, end.as_bytes()].concat().into();
         Some(bytes.len())
+    }
+}
+
+impl<S: AsyncWrite + Unpin> Identifying<S> {
+    fn poll_send_own(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.own.is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.own))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => self.own.advance(written),
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -120,6 +141,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Identifying<S> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.answers.owes_continue.swap(false, Relaxed) {
+            self.own = Bytes::from_static(b"HTTP/1.1 100 Continue\r\n\r\n");
+        }
+        ready!(self.poll_send_own(cx))?;
         match slices.first().and_then(|first| self.take_if_refusal(first)) {
             Some(taken) => Poll::Ready(Ok(taken)),
             None => Pin::new(&mut self.stream).poll_write_vectored(cx, slices),
@@ -130,19 +155,13 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Identifying<S> {
         self.stream.is_write_vectored()
     }
 
-    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, answers, refusal } = self.get_mut();
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         // hyper flushes only once its own buffer is empty.
-        if answers.open.load(Relaxed) == 0 {
-            answers.are_unflushed.store(false, Relaxed);
+        if self.answers.open.load(Relaxed) == 0 {
+            self.answers.are_unflushed.store(false, Relaxed);
         }
-        while !refusal.is_empty() {
-            match ready!(Pin::new(&mut *stream).poll_write(cx, refusal))? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written => refusal.advance(written),
-            }
-        }
-        Pin::new(stream).poll_flush(cx)
+        ready!(self.poll_send_own(cx))?;
+        Pin::new(&mut self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
