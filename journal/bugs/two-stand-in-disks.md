@@ -52,3 +52,13 @@ It needs advice in `status`, new scenes for those tests, and a check that the di
 ## From format 7 the start is refused
 
 Control [refuses a bare mount point, and a second empty disk](../misplaced-disks.md). That ends the delete and the wrong disk. The renamed folder is left.
+
+## A renamed directory is noticed
+
+**Fix.** A node that starts empty looks for its own earlier superblock in the folders beside its data directory. One that it finds changes the site, so control refuses the second such node of a group, as for a wrong disk. It needs no format. The manual's advice to keep the old directory stays true, since the first node still starts.
+
+**Not chosen.** To put the directory's own birth into the site would also catch one that is moved further away. But it cannot tell that from a directory that is removed and made again, and `dev start` must take those on any number of nodes. Only `open_by_handle_at` could find the old inode, and the unit gives the node no right to call it.
+
+**Cost.** Two renames in one group within a day take one `node resume`. Three tests that kept two old disks beside the new ones now keep them elsewhere, and demand what they did before. So does the earlier script of this bug, which now runs `node resume` for its second node.
+
+**Left.** A directory that is moved to another folder. `test_no_write_is_acknowledged_on_wrong_empty_disks_alone` passes for `rename_folder`, which was an expected failure, and is expected to fail for `move_folder_away`.

@@ -32,6 +32,10 @@ def rename_folder(lab: Lab, name: str) -> None:
     lab.data(name).rename(lab.home(name) / "renamed")
 
 
+def move_folder_away(lab: Lab, name: str) -> None:
+    lab.data(name).rename(lab.scratch / name)
+
+
 def found(lab: Lab, on_mounts: bool) -> Bucket:
     lab.plan()
     for name in STORAGE if on_mounts else ():
@@ -72,10 +76,10 @@ def is_acknowledged(lab: Lab, bucket: Bucket, method: str, key: str, body: bytes
     return any(bucket.through(name).send(method, key, body).status < 300 for name in names)
 
 
-RENAMED = pytest.param(rename_folder, marks=open_bug("two-stand-in-disks"))
+MOVED = pytest.param(move_folder_away, marks=open_bug("two-stand-in-disks"))
 
 
-@pytest.mark.parametrize("slip", [mount_wrong_disk, mistype_data_dir, RENAMED])
+@pytest.mark.parametrize("slip", [mount_wrong_disk, mistype_data_dir, rename_folder, MOVED])
 def test_no_write_is_acknowledged_on_wrong_empty_disks_alone(
     lab: Lab, slip: Callable[[Lab, str], None]
 ) -> None:

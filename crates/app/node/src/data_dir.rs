@@ -2,15 +2,17 @@
 
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use keyfall_disk::{Access, Disk, Pin, RealDisk};
-use keyfall_member::{Volumes, check_volumes, claim_file, needs_migration};
+use keyfall_disk::{Access, AlignedBuffer, BLOCK_BYTES, Disk, Pin, RealDisk, check_host_has};
+use keyfall_member::{SUPERBLOCK_FILE, Volumes, check_volumes, claim_file, needs_migration};
 use keyfall_proto::view::NodeKind;
+use keyfall_store::segments_dir;
 
 use crate::NodeConfig;
 
@@ -35,7 +37,7 @@ pub(crate) async fn refuse_if_unmigrated(dir: &Path) -> Result<()> {
 pub fn claim(config: &NodeConfig) -> Result<(File, Volumes)> {
     let dir = &config.data_dir;
     let is_further_disk = config.disks.values().any(|disk| disk == dir);
-    let claimed = lock(dir).and_then(|lock| {
+    let claimed = check_host_has(dir).map_err(Into::into).and_then(|()| lock(dir)).and_then(|lock| {
         // A further disk follows its node, whose own directory has the mark of the migration.
         if !is_further_disk && needs_migration(&RealDisk::read_only(dir)?)? {
             bail!(NEEDS_MIGRATION);
@@ -80,6 +82,25 @@ pub(crate) fn check_erases_keys(path: &Path, way_around: &str) -> Result<()> {
     Ok(())
 }
 
+/// What keeps the node from following a volume that is replaced while it runs, with the advice.
+pub(crate) fn mount_warning(config: &NodeConfig, data_dir: &dyn Disk) -> Option<String> {
+    if data_dir.site().is_none() {
+        return Some(
+            "It cannot read its mounts, so it would start on a bare mount point. Give it /proc."
+                .into(),
+        );
+    }
+    let further_disk = config.disks.values().find(|disk| **disk == config.data_dir);
+    let dir = further_disk.or(config.backup.as_ref().map(|backup| &backup.dir))?;
+    let point = keyfall_disk::held_mount_point(dir)?;
+    Some(format!(
+        "It cannot see another volume at {point}, since its unit binds {}. Name {point} in the unit's \
+         `ReadWritePaths` instead, and restart the node.",
+        dir.display(),
+        point = point.display()
+    ))
+}
+
 fn lock(dir: &Path) -> Result<File> {
     keyfall_disk::create_dir(dir)?;
     let handle = File::open(dir)?;
@@ -113,8 +134,10 @@ impl Pins {
 
     pub async fn check(&self) -> Result<()> {
         let pins = self.0.clone();
-        Ok(tokio::task::spawn_blocking(move || pins.iter().try_for_each(|pin| pin.check()))
-            .await??)
+        Ok(tokio::task::spawn_blocking(move || {
+            pins.iter().try_for_each(|pin| pin.check_with_mounts())
+        })
+        .await??)
     }
 
     pub async fn watch(&self) -> Result<Infallible> {
@@ -127,8 +150,23 @@ impl Pins {
 
 /// Otherwise the lack would first show during a leak, when the sweep opens a segment.
 fn check_direct_io(dir: &Path) -> Result<()> {
-    let file = claim_file(dir)?.context("its files have gone")?;
-    let opened =
-        RealDisk::read_only(dir)?.open(&file.strip_prefix(dir)?.to_string_lossy(), Access::Direct);
-    opened.map(drop).context("its file system has no direct I/O (O_DIRECT); use ext4 or XFS")
+    let disk = RealDisk::read_only(dir)?;
+    let open = |file: &Path| {
+        Ok::<_, anyhow::Error>(
+            disk.open(&file.strip_prefix(dir)?.to_string_lossy(), Access::Direct)?,
+        )
+    };
+    let file = open(&claim_file(dir)?.context("its files have gone")?)
+        .context("its file system has no direct I/O (O_DIRECT); use ext4 or XFS")?;
+    // The segments may have a volume of their own.
+    let file = open(&segments_dir(dir).join(SUPERBLOCK_FILE)).unwrap_or(file);
+    // A block that cannot be read is no reason to refuse the whole disk.
+    match file.read_at(&mut AlignedBuffer::new(BLOCK_BYTES), BLOCK_BYTES as u64) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            bail!(
+                "its sectors are too large for direct I/O; use a device with sectors of at most 4 KiB"
+            )
+        }
+        _ => Ok(()),
+    }
 }

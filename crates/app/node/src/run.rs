@@ -97,6 +97,7 @@ pub(crate) async fn serve(
     let votes = config.kind != NodeKind::KeyLearner && !net.me().is_further_disk();
     let proof = votes.then(|| ProofFolder::claim(&config.data_dir, &config.name)).flatten();
     let host = host(start, &mut pins, proof.as_ref())?;
+    let mount_warning = data_dir::mount_warning(config, &*host.data);
     let tls = config.s3.as_ref().filter(|s3| s3.tls).map(|_| tls_source(identities));
     tracing::info!(node = config.name, "starting; this needs a majority of the key nodes");
     let node = match shutdown.run_until_cancelled(Node::start(config, host, net.clone())).await {
@@ -120,6 +121,7 @@ pub(crate) async fn serve(
         net.handle(move |_, AskS3Listener| std::future::ready(answer));
     }
     let member = node.member();
+    mount_warning.into_iter().for_each(|warning| member.report_mounts(warning));
     let backup = crate::backup::keep_current(config, &node, net).await?;
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));

@@ -14,6 +14,9 @@ pub const SET_ASIDE: &str = "set-aside";
 /// Ends the name of a folder that is being removed.
 const REMOVING: &str = ".removing";
 
+/// The kind of error for a file that another program has deleted, renamed or replaced while it was open.
+pub const REPLACED: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;
+
 /// Direct I/O needs buffers, offsets and lengths that are multiples of this.
 pub const BLOCK_BYTES: usize = 4096;
 
@@ -120,6 +123,11 @@ pub trait Disk: Send + Sync + 'static {
         None
     }
 
+    /// The folders that an earlier one at this path may have been renamed to. They are only for reading.
+    fn folders_beside(&self) -> Vec<Arc<dyn Disk>> {
+        Vec::new()
+    }
+
     /// A number that a file keeps for life, and that a copy of it lacks unless the whole device was
     /// copied. `None` if that is not known.
     fn file_id(&self, _name: &str) -> Option<u64> {
@@ -134,6 +142,9 @@ pub trait File: Send + Sync {
     fn read_if_cached(&self, buffer: &mut [u8], offset: u64) -> bool;
     fn write_parts_at(&self, parts: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
     /// After a failure, whatever was written since the last success may be lost for good.
+    ///
+    /// Once the bytes are synced, it fails with [`REPLACED`] if the name under which the file was opened
+    /// no longer leads to it, since no later start would read these bytes.
     #[track_caller]
     fn sync(&self) -> io::Result<()>;
     /// See [`crate::drop_cache`].

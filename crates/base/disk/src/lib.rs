@@ -18,11 +18,12 @@ mod text;
 mod threads;
 
 pub use buffer::AlignedBuffer;
-pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, SET_ASIDE, Space};
+pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, REPLACED, SET_ASIDE, Space};
 pub use ledger::{BALLAST, Balance, Ballast, Class, Earmark, Ledger, Reserved};
 pub use lost_and_found::take_over_lost_and_found;
 #[cfg(feature = "memory")]
 pub use memory::{MemoryDisk, is_removed as is_sync_removed};
+pub use mounts::{check_host_has, held_mount_point};
 pub use numbers::{has_jobs, work_for_disk};
 pub use overwriting::overwrites_in_place;
 pub use pending::{PendingCall, oldest_call};

@@ -9,16 +9,16 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{
-    Advice, AtFlags, CWD, FallocateFlags, OFlags, RenameFlags, StatVfs, StatxAttributes, StatxFlags,
-};
+use rustix::fs::{Advice, CWD, FallocateFlags, OFlags, RenameFlags, StatVfs};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::ledger::is_spare;
-use crate::mounts::{depth_below, site_of};
+use crate::mounts::{check_host_has, depth_below, folders_beside, is_mount_point, site_of};
 use crate::numbers::{self, Counted};
 use crate::pending::watch;
-use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, Space, Threads};
+use crate::{
+    Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, REPLACED, Space, Threads,
+};
 
 const FOREGROUND_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 8;
@@ -85,23 +85,31 @@ impl Pin {
         Ok(pins)
     }
 
-    /// The error, if the path is known to lead elsewhere or nowhere. A disk that fails does neither.
+    /// The error, if the path is known to lead elsewhere or nowhere.
     pub fn check(&self) -> io::Result<()> {
-        let pinned = self.handle.read().metadata().map(identity);
-        match (fs::metadata(&self.path).map(identity), pinned) {
-            (Ok(now), Ok(then)) if now != then => {
-                if self.outlasts_deletion && self.follows_to_empty_folder() {
-                    return Ok(());
-                }
-            }
-            (Err(error), _)
-                if error.kind() == io::ErrorKind::NotFound && !self.outlasts_deletion => {}
-            _ => return Ok(()),
+        let has_lost_name = has_lost_name(&self.handle.read(), &self.path);
+        let is_excused =
+            || matches!(self.path.try_exists(), Ok(false)) || self.follows_to_empty_folder();
+        if !has_lost_name || self.outlasts_deletion && is_excused() {
+            return Ok(());
         }
         Err(io::Error::other(format!(
             "{} was unmounted, moved or replaced while the node ran; put it back, and start the node if it has ended",
             self.path.display()
         )))
+    }
+
+    /// The same, and also if the host has unmounted the folder. It reads the table of mounts.
+    pub fn check_with_mounts(&self) -> io::Result<()> {
+        self.check().and_then(|()| check_host_has(&self.path))
+    }
+}
+
+/// Whether `path` is known to lead elsewhere or nowhere. On a disk that fails, nothing is known.
+fn has_lost_name(file: &fs::File, path: &Path) -> bool {
+    match fs::metadata(path) {
+        Ok(named) => file.metadata().is_ok_and(|open| identity(open) != identity(named)),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
     }
 }
 
@@ -115,9 +123,7 @@ fn identity(stat: fs::Metadata) -> (u64, u64) {
 
 fn is_mount_in(dir: &Path, path: &Path) -> bool {
     let (Ok(outer), Ok(inner)) = (fs::metadata(dir), fs::metadata(path)) else { return false };
-    let stat = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::empty());
-    let is_root = stat.is_ok_and(|stat| stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
-    inner.is_dir() && (inner.dev() != outer.dev() || is_root)
+    inner.is_dir() && (inner.dev() != outer.dev() || is_mount_point(path))
 }
 
 struct Pools {
@@ -230,7 +236,17 @@ impl RealDisk {
             // Neighbouring records are unrelated, so reading ahead only wastes the disk.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         }
-        Ok(Arc::new(RealFile { file, access, ledger: self.ledger() }))
+        Ok(Arc::new(RealFile {
+            file,
+            path: Some(self.dir.join(name)),
+            access,
+            ledger: self.ledger(),
+        }))
+    }
+
+    /// For a file that is only read, or that has been removed on purpose.
+    fn nameless(&self, file: fs::File) -> Arc<dyn File> {
+        Arc::new(RealFile { file, path: None, access: Access::Cached, ledger: self.ledger() })
     }
 }
 
@@ -262,8 +278,7 @@ impl Disk for RealDisk {
         // Or a named pipe would never open.
         let flags = OFlags::NONBLOCK.bits() as i32;
         let open = |path: &Path| OpenOptions::new().read(true).custom_flags(flags).open(path);
-        let file = self.call_on("lookup", name, open)?;
-        Ok(Arc::new(RealFile { file, access: Access::Cached, ledger: self.ledger() }))
+        Ok(self.nameless(self.call_on("lookup", name, open)?))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -278,9 +293,7 @@ impl Disk for RealDisk {
             self.call_on("lookup", name, |path| OpenOptions::new().write(true).open(path)).ok();
         self.remove(name)?;
         let file = file.filter(|file| file.metadata().is_ok_and(|stat| stat.nlink() == 0));
-        Ok(file.map(|file| {
-            Arc::new(RealFile { file, access: Access::Cached, ledger: self.ledger() }) as _
-        }))
+        Ok(file.map(|file| self.nameless(file)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -383,6 +396,14 @@ impl Disk for RealDisk {
         site_of(&self.dir)
     }
 
+    fn folders_beside(&self) -> Vec<Arc<dyn Disk>> {
+        let to_read = |dir| {
+            let (pools, (pins, ledger)) = (self.pools.clone(), Default::default());
+            Arc::new(Self { dir, writable: false, pools, pins, ledger }) as _
+        };
+        folders_beside(&self.dir).into_iter().flatten().map(to_read).collect()
+    }
+
     /// Its time of birth where there is one, since a copy on another volume may get the same inode.
     fn file_id(&self, name: &str) -> Option<u64> {
         let stat = fs::metadata(self.dir.join(name)).ok()?;
@@ -399,6 +420,8 @@ pub fn drop_cache(file: &fs::File) -> io::Result<()> {
 
 struct RealFile {
     file: fs::File,
+    /// The name that must lead to it at each sync.
+    path: Option<PathBuf>,
     access: Access,
     ledger: Arc<Ledger>,
 }
@@ -462,7 +485,15 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.changed(watch("sync", &self.file, || self.file.sync_data()))
+        self.changed(watch("sync", &self.file, || self.file.sync_data()))?;
+        match self.path.as_deref() {
+            Some(path) if watch("lookup", path, || has_lost_name(&self.file, path)) => {
+                let what =
+                    format!("{} was deleted, moved or replaced while in use", path.display());
+                Err(io::Error::new(REPLACED, what))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn drop_cache(&self) -> io::Result<()> {
@@ -512,7 +543,12 @@ mod tests {
         fs::write(&path, b"abc").unwrap();
         let mut options = OpenOptions::new();
         let file = options.write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&path);
-        let file = RealFile { file: file.unwrap(), access: Access::Direct, ledger: Arc::default() };
+        let file = RealFile {
+            file: file.unwrap(),
+            path: None,
+            access: Access::Direct,
+            ledger: Arc::default(),
+        };
         for (asked, size) in [(2, 3), (5, 5), (3_000_001, 3_000_001), (10_000, 3_000_001)] {
             file.grow_by_writing(asked).unwrap();
             let mut expected = b"abc".to_vec();
@@ -530,6 +566,28 @@ mod tests {
         fs::hard_link(dir.path().join("a"), dir.path().join("b")).unwrap();
         let handed_out = ["a", "b", "b"].map(|name| disk.remove_open(name).unwrap().is_some());
         assert_eq!((handed_out, disk.list().unwrap().len()), ([false, true, false], 0));
+    }
+
+    #[test]
+    fn a_sync_succeeds_only_while_the_name_leads_to_the_file() {
+        let slips: [fn(&Path, &Path) -> io::Result<()>; 4] = [
+            |file, other| fs::copy(file, other).and_then(|_| fs::rename(other, file)),
+            |file, other| fs::rename(file, other).and_then(|()| fs::copy(other, file).map(drop)),
+            |file, other| fs::rename(file, other),
+            |file, _| fs::remove_file(file),
+        ];
+        for (slip, access) in
+            slips.into_iter().flat_map(|it| [(it, Access::Cached), (it, Access::Direct)])
+        {
+            let dir = tempfile::tempdir().unwrap();
+            let file = RealDisk::new(dir.path()).unwrap().create("a", access).unwrap();
+            let write =
+                || file.write_at(&AlignedBuffer::new(BLOCK_BYTES), 0).and_then(|()| file.sync());
+            fs::hard_link(dir.path().join("a"), dir.path().join("link")).unwrap();
+            write().unwrap();
+            slip(&dir.path().join("a"), &dir.path().join("b")).unwrap();
+            assert_eq!(write().unwrap_err().kind(), REPLACED);
+        }
     }
 
     #[test]

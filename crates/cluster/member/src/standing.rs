@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_proto::control::{NodeLoad, SweepProgress};
 use keyfall_proto::standing::{AWAITS_SOURCE, Standing, Work};
 use keyfall_proto::view::{ClusterView, by_node};
-use keyfall_types::{GroupId, NodeId, Revision, TenantId, Timestamp, WholeNode};
+use keyfall_types::{FormatVersion, GroupId, NodeId, Revision, TenantId, Timestamp, WholeNode};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -48,6 +48,7 @@ pub(crate) struct Reports {
     catalog_only: bool,
     log_handed_over_at: Option<Revision>,
     lacks_log: bool,
+    mount_warning: Option<String>,
     volume_bytes: Option<u64>,
     /// Of each sweep that should be moving, and under `None` of all together.
     sweeps_stand: BTreeMap<Option<TenantId>, Stand>,
@@ -167,6 +168,11 @@ impl Member {
     /// Control then moves this disk's groups to other disks.
     pub fn report_catalog_only(&self, catalog_only: bool) {
         self.shared.reports.lock().catalog_only = catalog_only;
+    }
+
+    pub fn report_mounts(&self, warning: String) {
+        tracing::warn!("{warning}");
+        self.shared.reports.lock().mount_warning = Some(warning);
     }
 
     /// A node that began to leave by this revision has waited for that.
@@ -312,6 +318,10 @@ impl Shared {
             lacks_log: reports.lacks_log,
             segments_depth: self.volumes.as_ref().and_then(crate::Volumes::segments_depth),
             place: self.volumes.as_ref().and_then(crate::Volumes::place),
+            mount_warning: reports
+                .mount_warning
+                .clone()
+                .filter(|_| view.format >= FormatVersion::V8),
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure,
             ..Standing::default()

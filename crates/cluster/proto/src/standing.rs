@@ -113,6 +113,9 @@ pub struct Standing {
     /// A walk has found no file under any key that was destroyed at this revision.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub no_destroyed_keys_at: Option<Revision>,
+    /// Why it cannot follow its mounts, and what to do.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub mount_warning: Option<String>,
 }
 
 impl Standing {

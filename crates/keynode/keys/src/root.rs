@@ -378,7 +378,11 @@ impl RootKeyFile {
             };
             self.writer.exchange_file(&self.name, text.as_bytes())?;
             // Otherwise the old file's blocks would be freed with its keys in them.
-            write_zeroes(&*old)?;
+            match write_zeroes(&*old) {
+                // It has lost its name on purpose, and the zeroes are synced.
+                Err(error) if error.kind() == keyfall_disk::REPLACED => {}
+                written => written?,
+            }
             self.writer.remove(&self.draft())
         };
         save().map_err(|error| self.explain("write", error))

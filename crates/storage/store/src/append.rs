@@ -297,6 +297,10 @@ impl Shared {
                 tracing::error!(file = segment.name.file_name(), %error, "cannot store records");
                 self.health.note_failed_append(&segment.name.file_name(), &error);
                 self.space.end_credit();
+                // The index may vouch for records that the file with that name lacks.
+                if error.kind() == keyfall_disk::REPLACED {
+                    self.member.ask_for_restart();
+                }
                 // Nothing says what the file's tail holds now, so later records get a new file.
                 self.seal(open);
                 return Err(error);

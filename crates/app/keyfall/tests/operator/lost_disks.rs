@@ -18,9 +18,11 @@ fn swap_disks(cluster: &Cluster, put: &str, take: &str) {
     VICTIMS.iter().for_each(|name| _ = cluster.dev(&format!("stop {name} --kill")));
     for name in VICTIMS {
         let dir = data_dir(cluster, name);
-        std::fs::rename(&dir, dir.with_extension(put)).unwrap();
-        if dir.with_extension(take).try_exists().unwrap() {
-            std::fs::rename(dir.with_extension(take), &dir).unwrap();
+        // A node would notice a disk that lay beside its directory.
+        let aside = |label: &str| cluster.dir().join(format!("{name}.{label}"));
+        std::fs::rename(&dir, aside(put)).unwrap();
+        if aside(take).try_exists().unwrap() {
+            std::fs::rename(aside(take), &dir).unwrap();
         }
         cluster.dev(&format!("start {name}"));
     }

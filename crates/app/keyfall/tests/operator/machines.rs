@@ -80,7 +80,7 @@ async fn most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost()
     let unmounted = &cluster.storage_nodes()[1..];
     for node in unmounted {
         cluster.dev(&format!("stop {} --kill", node.name));
-        fs::rename(&node.data_dir, node.dir().join("disk")).unwrap();
+        fs::rename(&node.data_dir, cluster.dir().join(&node.name)).unwrap();
     }
     start_together(&cluster, unmounted);
     // They take every copy, but count for nothing while the ranges wait for the disks.
@@ -94,7 +94,7 @@ async fn most_storage_nodes_start_once_without_their_disks_and_nothing_is_lost()
     for node in unmounted {
         cluster.dev(&format!("stop {}", node.name));
         fs::remove_dir_all(&node.data_dir).unwrap();
-        fs::rename(node.dir().join("disk"), &node.data_dir).unwrap();
+        fs::rename(cluster.dir().join(&node.name), &node.data_dir).unwrap();
     }
     start_together(&cluster, unmounted);
     cluster.wait_until_settled();

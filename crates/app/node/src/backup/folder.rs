@@ -103,6 +103,7 @@ pub struct Folder {
 impl Folder {
     /// A run that overlapped another could write a key after that one had erased it.
     pub fn lock(node: &NodeConfig, dir: &Path) -> Result<Self> {
+        keyfall_disk::check_host_has(dir)?;
         let lock = keyfall_disk::create_dir(dir).and_then(|()| File::open(dir));
         let lock = lock.with_context(|| format!("cannot write in {}", dir.display()))?;
         let lock_error = match lock.try_lock() {

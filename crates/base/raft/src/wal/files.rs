@@ -266,7 +266,7 @@ fn create(disk: &dyn Disk, number: u64, key: Option<Key>) -> io::Result<Tail> {
     file.write_at(&header, 0)?;
     file.sync()?;
     disk.rename(DRAFT, &name(number))?;
-    Ok(Tail::holding(&header, key, file, salt))
+    Ok(Tail::holding(&header, key, disk.open(&name(number), Access::Cached)?, salt))
 }
 
 struct Frames {

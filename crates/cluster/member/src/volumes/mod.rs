@@ -68,8 +68,8 @@ impl Volumes {
         let (mut root, file) = found.map_or_else(|| root::create(&*data_dir, me), Ok)?;
         root.owner.name = name.into();
         let is_format_4 = file.is_format_4().into();
+        let place = place_of(&*data_dir, &root);
         let (root, root_file) = (Mutex::new(root), Mutex::new(file));
-        let place = place_of(&*data_dir);
         Ok(Self(Arc::new(Inner {
             data_dir,
             node_kind,
@@ -115,11 +115,16 @@ impl Volumes {
     }
 }
 
-fn place_of(data_dir: &dyn Disk) -> Option<Place> {
+/// An empty directory with the node's earlier one beside it has left a disk behind, so its site is new.
+fn place_of(data_dir: &dyn Disk, root: &Superblock) -> Option<Place> {
+    let beside = if root.mark().is_none() { data_dir.folders_beside() } else { Vec::new() };
+    let earlier = beside.iter().filter_map(|folder| Some(root::read(&**folder).ok()??.0));
+    let earlier = earlier.filter(|it| it.owner.name == root.owner.name && it.mark().is_some());
+    let renamed = earlier.fold(0, |sum: u64, it| sum.wrapping_add(it.volume.0));
     Some(Place {
         segments_depth: data_dir.depth_of("segments")?,
         catalog_depth: data_dir.depth_of("catalog")?,
-        site: data_dir.site().unwrap_or_default(),
+        site: data_dir.site().unwrap_or_default().wrapping_add(renamed),
     })
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use keyfall_disk::{Disk, FormatError, SlotFile};
+use keyfall_disk::{Disk, FormatError, REPLACED, SlotFile};
 use keyfall_proto::lease::DiskMark;
 use keyfall_types::{DiskCounter, FormatVersion, NodeId, Timestamp};
 
@@ -85,7 +85,11 @@ impl RootFile {
                 false
             }
         };
-        file.write(&root)?;
+        match file.write(&root) {
+            // Without the file, the next start finds an empty disk, which is safe.
+            Err(error) if is_lost && error.kind() == REPLACED => {}
+            written => written?,
+        }
         *synced_serial = root.serial;
         if is_lost {
             tracing::warn!("the file `{SUPERBLOCK_FILE}` was deleted or emptied; writing it again");

@@ -146,6 +146,7 @@ impl Reporter {
                 Vec::from_iter(self.lost_ranges()),
                 self.service_problems(),
                 self.disks_down(),
+                self.unfollowed_mounts(),
                 self.repair_problems(),
                 self.key_problems(),
                 self.open_incidents(),

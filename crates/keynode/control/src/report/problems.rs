@@ -214,6 +214,14 @@ impl Reporter {
             .then(|| self.on_node(node, "folder-waits", advice()))
     }
 
+    pub(super) fn unfollowed_mounts(&self) -> Vec<Blocker> {
+        let of_node = |id: &NodeId| {
+            let warning = self.state.members[id].standing.as_ref()?.mount_warning.clone()?;
+            self.state.view.is_up(*id).then(|| self.on_node(*id, "mount-not-followed", warning))
+        };
+        self.state.view.nodes.keys().filter_map(of_node).collect()
+    }
+
     fn wrong_clock(&self, node: NodeId) -> Option<Blocker> {
         let cause = self.loads.get(&node)?.wrong_clock.as_ref()?;
         let advice = format!("It has the wrong time: {cause}. Set its clock.");
