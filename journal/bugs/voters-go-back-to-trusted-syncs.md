@@ -31,7 +31,6 @@ To succeed whenever nothing changes would be wrong: a repeat of the order that e
 
 **Fix.** Each replica of control notes the last revision at which the setting may have been on, and the order asks only for that. A control that is restored, or recalls lost orders, takes its present one.
 
-**Left open.** The note is in memory, so a replica begins with the last order in its checkpoint. Nodes that went down before that order still make the command exit 3.
-A stored field would end that, but would change the layout of control's state, and say nothing of the time before format 6.
+That note was only in memory, so a replica began with the last order in its checkpoint, and nodes that went down before that order still made the command exit 3. From format 8 the checkpoint has the note.
 
-**Tests.** `a_setting_that_was_off_already_needs_no_node_that_has_stored_that` and `no_repeat_succeeds_while_most_storage_nodes_have_the_setting_on`. `a_setting_that_was_off_already_needs_no_such_node_after_a_restart_of_control` is expected to fail.
+**Tests.** `a_setting_that_was_off_already_needs_no_node_that_has_stored_that` and `no_repeat_succeeds_while_most_storage_nodes_have_the_setting_on`. `a_setting_that_was_off_already_needs_no_such_node_after_a_restart_of_control` was an expected failure.

@@ -57,6 +57,9 @@ struct Checkpoint {
     /// The latest reading in the log.
     #[serde(default, with = "keyfall_types::since_v2")]
     steady: Option<Timestamp>,
+    /// No view from this one on has `trust_syncs`, unless the present one has. It may be too late.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    trust_ended_at: Option<Revision>,
 }
 
 impl Format for Checkpoint {
@@ -106,7 +109,7 @@ struct Inner {
     starting: BTreeSet<NodeId>,
     /// The ids of the latest orders, oldest first, each with the `fence_revision` that it left.
     order_fences: VecDeque<(u64, Revision)>,
-    /// No view from this one on has `trust_syncs`, unless the present one has. It may be too late.
+    /// As in the checkpoint, which has it only from format 8.
     trust_ended_at: Revision,
     /// Oldest first, ending with the present one.
     views: VecDeque<ClusterView>,
@@ -125,7 +128,7 @@ impl Inner {
         let views = [checkpoint.state.view.clone()].into();
         let steady = SteadyClock::from(checkpoint.steady);
         Self {
-            trust_ended_at: checkpoint.state.fence_revision,
+            trust_ended_at: checkpoint.trust_ended_at.unwrap_or(checkpoint.state.fence_revision),
             checkpoint,
             renewals,
             steady,
@@ -184,6 +187,8 @@ impl Inner {
         if may_have_trusted {
             self.trust_ended_at = state.fence_revision;
         }
+        self.checkpoint.trust_ended_at =
+            (state.format() >= FormatVersion::V8).then_some(self.trust_ended_at);
         self.order_fences.extend(order.map(|id| (id, state.fence_revision)));
         if self.order_fences.len() > ORDER_FENCES_KEPT {
             self.order_fences.pop_front();

@@ -74,13 +74,9 @@ impl Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: voters-go-back-to-trusted-syncs"]
 async fn a_setting_that_was_off_already_needs_no_such_node_after_a_restart_of_control() {
     let mut cluster = cluster_with_short_logs().await;
     lose_most_storage_nodes(&mut cluster).await;
     restart_voters(&mut cluster).await;
-    let answer = set_trust(&cluster, false).await;
-    let is_refused = matches!(answer, Err(ControlError::Blocked(_)));
-    assert!(!is_refused, "open bug: voters-go-back-to-trusted-syncs");
-    answer.unwrap();
+    assert_eq!(set_trust(&cluster, false).await, Ok(()));
 }
