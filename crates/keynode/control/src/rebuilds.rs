@@ -43,9 +43,14 @@ fn lost_among(
     voters.filter(|voter| is_lost(state, *voter)).map(|(id, _)| id).collect()
 }
 
+/// The same for a range in the directory.
+pub(crate) fn lost_voters(state: &State, range: &RangeDescriptor) -> BTreeSet<NodeId> {
+    lost_among(state, disks(range))
+}
+
 /// The same, if the rest are no majority.
 pub(crate) fn lost_majority(state: &State, range: &RangeDescriptor) -> Option<BTreeSet<NodeId>> {
-    Some(lost_among(state, disks(range))).filter(|lost| lost.len() * 2 >= range.voters.len().max(1))
+    Some(lost_voters(state, range)).filter(|lost| lost.len() * 2 >= range.voters.len().max(1))
 }
 
 /// Whether a range has lost a voter, and would stop without the present disk of `id` too.
@@ -54,7 +59,7 @@ pub(crate) fn is_needed_for_majority(state: &State, id: NodeId) -> bool {
     let mut ranges = state.placement.directory().onward_from(&Position::default());
     !is_gone(state, id)
         && ranges.any(|range| {
-            let lost = lost_among(state, disks(range)).len();
+            let lost = lost_voters(state, range).len();
             disks(range).any(|it| it == present) && lost > 0 && (lost + 1) * 2 >= range.voters.len()
         })
 }

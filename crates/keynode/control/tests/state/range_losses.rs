@@ -149,3 +149,21 @@ fn a_range_is_rebuilt_from_its_best_replica_exactly_if_it_can_elect_no_leader() 
     }
     assert!(rebuilt > 500, "{rebuilt}");
 }
+
+#[test]
+fn status_counts_no_vote_for_a_node_that_is_back_on_an_empty_disk() {
+    let mut world = World::new(5);
+    let ranges = world.ranges().into_iter().map(|range| RangeDescriptor {
+        generation: range.generation + 1,
+        incarnations: vec![Incarnation::FIRST; 5],
+        ..range
+    });
+    world.apply(Command::Ranges(ranges.collect())).unwrap();
+    [11, 12].into_iter().for_each(|id| world.kill(id));
+    let lacks_quorum = |world: &World| {
+        world.reporter().cluster_status().problems.iter().any(|it| it.kind == "no-quorum")
+    };
+    assert!(!lacks_quorum(&world));
+    world.wipe(13);
+    assert!(world.state.view.is_up(NodeId(13)) && lacks_quorum(&world));
+}

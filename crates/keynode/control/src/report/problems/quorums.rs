@@ -10,17 +10,22 @@ use keyfall_types::{NodeId, Start};
 
 use super::Reporter;
 
-fn has_majority(range: &RangeDescriptor, counts: impl Fn(NodeId) -> bool) -> bool {
-    range.voters.iter().filter(|node| counts(**node)).count() * 2 > range.voters.len()
-}
-
 impl Reporter {
+    /// Whether most voters count. A node that has come back on another disk has no vote until the range
+    /// gives it one. Where most have, the problem is `range-lost`.
+    fn has_votes(&self, range: &RangeDescriptor, counts: impl Fn(NodeId) -> bool) -> bool {
+        let lost = crate::rebuilds::lost_voters(&self.state, range);
+        let is_range_lost = lost.len() * 2 >= range.voters.len();
+        let votes = |node: &&NodeId| counts(**node) && (is_range_lost || !lost.contains(node));
+        range.voters.iter().filter(votes).count() * 2 > range.voters.len()
+    }
+
     /// Ranges that lack a majority, or whose restarted voters wait for a node that is down.
     pub(crate) fn ranges_without_quorum(&self) -> Option<Blocker> {
         let state = &self.state;
         let answers = |node| state.view.is_up(node) && !self.takes_no_calls(node);
         let ranges = crate::rebuilds::voter_sets(state, &self.loads);
-        let lacking: Vec<_> = ranges.filter(|range| !has_majority(range, answers)).collect();
+        let lacking: Vec<_> = ranges.filter(|range| !self.has_votes(range, answers)).collect();
         let voters = || lacking.iter().flat_map(|range| &range.voters).copied();
         let standings = state.members.values().filter_map(|record| record.standing.as_ref());
         let awaited = standings.flat_map(|standing| &standing.awaited).copied();
@@ -81,8 +86,8 @@ impl Reporter {
         };
         let ranges =
             state.placement.directory().onward_from(&Position::default()).filter(|range| {
-                has_majority(range, |node| state.view.is_up(node))
-                    && !has_majority(range, |node| state.view.is_up(node) && !is_full(node))
+                self.has_votes(range, |node| state.view.is_up(node))
+                    && !self.has_votes(range, |node| state.view.is_up(node) && !is_full(node))
                     && range.voters.iter().any(|node| self.is_missed(*node))
             });
         let ranges = Vec::from_iter(ranges);
