@@ -62,7 +62,8 @@ pub async fn run(code: Code) -> Report {
     let (clients, first_ranges) =
         (Clients::start(&cluster).await, cluster.state().placement.directory().range_count());
     let (faultless, moves_nodes) = (rand::random_bool(0.1), rand::random_bool(0.6));
-    let mut actors = JoinSet::new();
+    let (mut actors, mut checks) = (JoinSet::new(), JoinSet::new());
+    checks.spawn(oracle::check_ranges_outlast_a_zone(cluster.clone()));
     if rand::random_bool(0.4) {
         let [tenant] = operator::create_tenants(&cluster, ["suspended"]).await;
         actors.spawn(suspensions::suspend_and_resume(cluster.clone(), tenant));

@@ -14,6 +14,7 @@ mod sources;
 mod splits;
 mod successors;
 mod thefts;
+mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
@@ -35,6 +36,7 @@ pub use rights::{Action, KeyTerms, Resource, Rights};
 use serde::{Deserialize, Serialize};
 pub use successors::Succession;
 pub use thefts::{StepEnd, Stolen, Theft, TheftStep};
+pub use voters::FEWEST_VOTERS;
 
 use crate::catalog::{RangeDescriptor, Span};
 use crate::settings::Settings;

@@ -45,10 +45,7 @@ impl Placements {
             placement.given.elapsed() < FORGET_AFTER
                 && !same_nodes(&placement.to, listed_voters(state, &placement.start))
         });
-        if let Some(placement) = self.0.get(&range.id).filter(|old| old.to.iter().all(is_ready)) {
-            return placement.to.clone();
-        }
-        self.0.remove(&range.id);
+        let earlier = self.0.remove(&range.id).filter(|old| old.to.iter().all(is_ready));
         let mut pending = BTreeMap::<NodeId, i32>::new();
         for Placement { start, to, .. } in self.0.values() {
             listed_voters(state, start)
@@ -67,8 +64,20 @@ impl Placements {
         let stays = |id: &NodeId| {
             state.view.nodes.get(id).is_some_and(|it| it.membership == Membership::Member)
         };
-        if to.iter().filter(|id| stays(id)).count() < planner::voters_wanted(state) {
-            to = planner::place_range(state, &range.voters, load, |id| state.view.has_space(id));
+        // A voter that limps is better than a missing one, or a crowded zone.
+        let is_short = to.iter().filter(|id| stays(id)).count() < planner::voters_wanted(state);
+        if is_short || !state.view.outlast_a_zone(&to) {
+            let any =
+                planner::place_range(state, &range.voters, load, |id| state.view.has_space(id));
+            if is_short || state.view.outlast_a_zone(&any) {
+                to = any;
+            }
+        }
+        // A move that is under way goes on, unless the range can now do better.
+        let is_as_good =
+            |old: &Placement| old.to.len() >= to.len() && state.view.is_as_safe(&old.to, &to);
+        if let Some(earlier) = earlier.filter(is_as_good) {
+            return self.0.entry(range.id).or_insert(earlier).to.clone();
         }
         if !to.is_empty() && !same_nodes(&to, &range.voters) {
             let start = range.span.start.clone();

@@ -35,7 +35,7 @@ pub use ranges::place_range;
 pub use space::without_room;
 pub use stalls::Stalls;
 pub use zones::{
-    Shortage, crowds_zones_without, default_code, most_in_a_zone, outlast_a_zone, shortage,
+    Shortage, crowds_zones_without, default_code, has_zones_for_a_range, most_in_a_zone, shortage,
     voters_wanted, zones_too_small_for_five,
 };
 

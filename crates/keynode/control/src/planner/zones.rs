@@ -1,13 +1,11 @@
 //! Keeping the replicas of one thing in different failure domains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_proto::view::{Code, Node};
+use keyfall_proto::view::{Code, FEWEST_VOTERS, Node};
 use keyfall_types::NodeId;
 
 use crate::state::State;
-
-pub(super) const FEWEST_VOTERS: usize = 3;
 
 /// What a cluster lacks for a code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,13 +102,14 @@ pub fn crowds_zones_without(state: &State, gone: &[NodeId], leaving: &[NodeId]) 
 
 /// How many of `nodes` the zone with most of them has.
 pub fn most_in_a_zone(state: &State, nodes: impl Iterator<Item = NodeId>) -> usize {
-    let zones = Vec::from_iter(nodes.filter_map(|id| Some(&state.view.nodes.get(&id)?.zone)));
-    zones.iter().map(|zone| zones.iter().filter(|it| *it == zone).count()).max().unwrap_or(0)
+    let nodes = Vec::from_iter(nodes);
+    nodes.iter().map(|node| state.view.count_in_zone_of(*node, &nodes)).max().unwrap_or(0)
 }
 
-/// Whether most of `voters` are left after the loss of any one zone.
-pub fn outlast_a_zone(state: &State, voters: &[NodeId]) -> bool {
-    most_in_a_zone(state, voters.iter().copied()) * 2 < voters.len()
+/// Whether the staying nodes that `counts` accepts are in enough zones for a range to outlast one.
+pub fn has_zones_for_a_range(state: &State, counts: impl Fn(NodeId) -> bool) -> bool {
+    let nodes = state.view.staying_nodes().filter(|(id, _)| counts(*id));
+    BTreeSet::from_iter(nodes.map(|(_, node)| &node.zone)).len() >= FEWEST_VOTERS
 }
 
 /// For each range, in a cluster with this many staying storage nodes.

@@ -230,7 +230,7 @@ impl Reporter {
             .placement
             .directory()
             .onward_from(&Position::default())
-            .filter(|range| !planner::outlast_a_zone(state, &range.voters));
+            .filter(|range| !view.outlast_a_zone(&range.voters));
         let (groups, ranges) = (groups.len(), ranges.count());
         (groups + ranges > 0).then_some(())?;
         let takers = state.view.staying_storage().filter(|(id, _)| planner::can_fill(state, *id));

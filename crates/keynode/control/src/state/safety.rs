@@ -195,9 +195,11 @@ impl State {
     fn range_gaps(&self) -> impl Iterator<Item = Gap> {
         let ranges = self.placement.directory().onward_from(&Position::default());
         let wanted = planner::voters_wanted(self);
+        let has_zones = planner::has_zones_for_a_range(self, |id| self.view.has_space(id));
         let absent = ranges.flat_map(move |range| {
-            // A range that is short of voters needs all of those that it has.
-            let is_short = range.voters.len() < wanted;
+            // A range that is short of voters, or of zones, needs all of those that it has.
+            let is_short = range.voters.len() < wanted
+                || has_zones && !self.view.outlast_a_zone(&range.voters);
             let voters = range.voters.iter().copied();
             voters.filter(move |id| is_short || !self.votes_with_present_disk(*id, range))
         });

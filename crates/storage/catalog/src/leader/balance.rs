@@ -16,8 +16,8 @@ use keyfall_types::NodeId;
 use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::steps::is_sound;
 use super::succession::{self, HARMLESS_WAIT, Handover, Led, Reason};
-use super::voters::is_sound;
 use crate::jittered;
 use crate::server::{Hosted, Server, can_take_entries};
 use crate::wire::{AskLeaderLoad, LeaderLoad};

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use keyfall_disk::pause_after_check;
+use keyfall_proto::view::FEWEST_VOTERS;
 use keyfall_raft::{RaftError, ReplicaId};
 use keyfall_types::RangeId;
 use tokio::time::{Instant, sleep};
@@ -28,8 +29,6 @@ const SCRUB_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const REMOVAL_TIMEOUT: Duration = Duration::from_mins(10);
 /// By then the lead has gone round the voters, and a sound one would have begun the removal.
 const SPLIT_AFTER: Duration = Duration::from_mins(1);
-/// So that two are left, and no second one goes before the first is back.
-const FEWEST_VOTERS: usize = 3;
 
 #[derive(Default)]
 pub struct Mending {
@@ -145,16 +144,20 @@ async fn ask_for_removal(server: &Server, hosted: &Hosted) {
     }
 }
 
-/// On the leader. The range then lacks a voter, and gets one as after any loss.
+/// On the leader. Unless the voter moves, the range then lacks one, and gets it as after any loss.
 pub async fn remove(server: &Server, hosted: &Hosted, damaged: ReplicaId) -> Result<(), Declined> {
+    // Two are left, so that no second one goes before the first is back.
     let can_do_without =
         || crate::leader::can_do_without(server, hosted, damaged, FEWEST_VOTERS - 1);
     can_do_without().await?;
+    if crate::leader::move_off(server, hosted, damaged) {
+        return Err(RaftError::Busy.into());
+    }
     // A bad block may still be in the cache, where reading would not show it.
     let reader = Some(hosted.current().await?).filter(|reader| !reader.is_damaged());
     reader.ok_or(RaftError::Busy)?.verify().await?;
     let _changing = hosted.changing_voters.lock().await;
     can_do_without().await?;
     tracing::warn!(range = %hosted.replica.id(), replica = %damaged, "removing a damaged replica");
-    Ok(hosted.group.remove(damaged).await?)
+    Ok(crate::leader::remove_replica(server, hosted, damaged).await?)
 }

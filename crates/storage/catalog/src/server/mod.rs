@@ -28,6 +28,7 @@ use keyfall_disk::{Disk, Format, Queue as DiskQueue};
 use keyfall_member::{Member, VolumeKind};
 use keyfall_net::{Net, Role};
 use keyfall_proto::catalog::RangeDescriptor;
+use keyfall_proto::operator::ReplicaReport;
 use keyfall_raft::{
     Factory, Group, GroupKey, Host, HostConfig, Machine, OpenError, RaftError, ReplicaId, Status,
 };
@@ -216,6 +217,11 @@ impl Ranges {
     pub fn hosted(&self) -> Vec<(RangeDescriptor, Status)> {
         let describe = |hosted: &Arc<Hosted>| Some((hosted.descriptor()?, hosted.group.status()));
         self.server.all_hosted().iter().filter_map(describe).collect()
+    }
+
+    /// What each replica that leads would tell control.
+    pub fn led(&self) -> Vec<ReplicaReport> {
+        self.server.led().iter().filter_map(|hosted| hosted.report()).collect()
     }
 
     /// Counts those too that still wait for their first snapshot.

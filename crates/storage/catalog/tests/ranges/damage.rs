@@ -234,3 +234,15 @@ async fn a_bad_block_of_ledgers_or_headers_that_a_start_finds_does_not_cost_the_
         panic!("open bug: small-damage-costs-a-catalog");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_voter_that_its_zone_needs_keeps_its_vote_until_another_node_has_one() {
+    let scrub_every = Duration::from_secs(10);
+    let (cluster, _) = sealed_among(4, Settings { scrub_every, ..Settings::default() }).await;
+    let file = flip_bit(&cluster, NodeId(3), 50);
+    tokio::select! {
+        () = crate::zones::check_each_step(&cluster) => {}
+        () = until_mended(&cluster, NodeId(3), &file) => {}
+    }
+    cluster.stop().await;
+}

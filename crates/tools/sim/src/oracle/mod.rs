@@ -10,6 +10,7 @@ mod lost;
 mod moves;
 mod rest;
 mod routine;
+mod zones;
 
 use std::collections::BTreeSet;
 
@@ -31,6 +32,7 @@ pub use self::lost::{
 pub use self::moves::Moves;
 pub use self::rest::{check_healed_nodes_stay_well, come_to_rest};
 pub use self::routine::{check_certificates, check_leak_counts};
+pub use self::zones::{are_apart, check_ranges_outlast_a_zone};
 use crate::clients::{Fate, Piece};
 use crate::cluster::Cluster;
 
