@@ -18,7 +18,9 @@ or a row of small ranges would all keep moving. Nothing new is stored or sent.
 
 **Cost.** A merge between different nodes takes a move of at most 1 MiB, and 10 to 20 s more.
 
-**What is left.** A leader that is paused between the agreement and its freeze for longer than the pin, or whose neighbour changes leader in that moment, may freeze beside a neighbour that has moved. That neighbour must then also lose its majority before it answers.
+**A late freeze.** A leader that is paused between the agreement and its freeze for longer than the pin, or whose neighbour changes leader in that moment, may freeze beside a neighbour that has moved. But a move raises the neighbour's generation, so it can never take the offer. Any one of its replicas that has applied the move now says so, with no majority.
+
+**What is left.** The neighbour loses all its new voters, or all that have applied the move. Control's directory is no proof, since a neighbour that took the rows and split again at the same name looks the same there.
 
 **Tests.** `a_merging_range_serves_while_its_neighbour_has_no_majority` used to commit the freeze by hand, on other voters than the neighbour's, which no leader does now. It now lets the leaders begin the merge, kills the same two nodes
 while the neighbour's agreement is on its way, and reads for a minute. It failed with the check of the voters switched off. `ranges_merge_though_control_places_them_apart` shows that merges still happen.
@@ -26,4 +28,6 @@ It also passed without the new leader's question, which only saves moves.
 
 What is left has no test on processes. It takes a pause between two steps that are microseconds apart, and nothing outside the node shows that moment. Only the two phases above would close it.
 
-**Expected failure.** `a_range_that_froze_late_serves_while_its_neighbour_has_no_majority` shows what is left. It commits the freeze by hand, as the paused leader would.
+`a_range_that_froze_late_serves_while_its_neighbour_has_no_majority` commits the freeze by hand, as the paused leader would. It used to freeze beside a neighbour that had never shared its voters, which no leader does. The neighbour now moves.
+
+**Expected failure.** `a_range_that_froze_late_serves_while_its_neighbour_has_no_voter` shows what is left.

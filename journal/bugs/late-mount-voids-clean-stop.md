@@ -10,8 +10,8 @@ A model-run test of power cuts and volumes found it, with `repro/open/power-late
 
 **What was rejected.** Control could keep the clean stop until the node's first renewal. But replicas acknowledge entries before that, so an old image could then vote at once.
 
-**What remains.** A second reboot before the log was opened still counts as a power cut. A note on the disk would also be in an old image.
+**A second reboot** took that note with it, and a note on the disk would also be in an old image. So from format 8 control keeps the clean stop, until a start spends it by a logged call just before it opens the log. That costs one commit for each start after a clean stop. The note still serves until the format has risen.
 
 **The tests.** `rule_11_a_clean_stop_outlasts_starts_that_never_open_the_log`, `rule_11_a_clean_stop_is_not_passed_on_once_the_log_was_open_here_or_elsewhere` and `test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node`.
 
-**Expected failure.** `test_a_second_clean_reboot_for_a_missing_mount_serves_beside_a_dead_node` shows what remains.
+For the second reboot, `rule_11_a_clean_stop_counts_until_the_present_start_spends_it`, and `test_a_second_clean_reboot_for_a_missing_mount_serves_beside_a_dead_node`, which was an expected failure.

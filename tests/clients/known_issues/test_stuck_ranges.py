@@ -13,7 +13,7 @@ from cluster import run
 
 from .lab import STORAGE, Bucket, Lab, in_parallel
 from .scenes import acme, insist, problems
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(360)
 
@@ -131,7 +131,6 @@ def test_a_clean_reboot_with_a_late_mount_serves_beside_a_dead_node(lab: Lab) ->
     expect(is_served, "two nodes of three serve nothing", sign="no-quorum" in problems(lab))
 
 
-@open_bug("late-mount-voids-clean-stop")
 def test_a_second_clean_reboot_for_a_missing_mount_serves_beside_a_dead_node(lab: Lab) -> None:
     bucket = reboot_without_a_mount_beside_a_dead_node(lab)
 

@@ -353,6 +353,7 @@ impl Host {
             machine.erase().await?;
             return Ok(context.wal.destroy(log.group, id.serial).await?);
         }
+        crate::engine::apply_proven_commits(&log, &machine).await?;
         let applied = machine.applied();
         self.insert(Replica::start(context, log, machine, applied, past).await?);
         Ok(())

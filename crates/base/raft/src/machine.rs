@@ -76,6 +76,12 @@ pub trait Machine: Send + Sync + 'static {
         false
     }
 
+    /// The index up to which these unapplied commands prove, by themselves, that the log is committed.
+    /// A start applies that much, though it may never hear from a leader again.
+    fn proven_commit(&self, _entries: &[Entry]) -> Option<u64> {
+        None
+    }
+
     /// The group that this one was split off, and the index of that entry, if this replica knows.
     fn parent(&self) -> Option<(GroupKey, u64)> {
         None

@@ -66,8 +66,8 @@ impl Format for Unopened {
     const VERSION: u16 = 5;
 }
 
-/// Control tells only one start of a clean stop. This passes its word on to the next, in case this one
-/// ends before it opens the log, as when it waits for a mount.
+/// Before format 8, control tells only one start of a clean stop. This passes its word on to the next, in
+/// case this one ends before it opens the log, as when it waits for a mount.
 pub fn pass_on_clean_stop(memory: &dyn Disk, disk: Incarnation, start: Start, is_told: bool) {
     pass_on(memory, UNOPENED_SINCE_STOP, disk, start, is_told);
 }

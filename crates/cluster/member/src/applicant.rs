@@ -223,6 +223,7 @@ impl Applicant {
             stopped: self.stopped.clone(),
             superseded: self.superseded.clone(),
             stopped_cleanly: registered.stopped_cleanly,
+            has_unspent_stop: registered.has_unspent_stop,
             finder: Some(self.finder.clone()),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
             disks: self.disks.clone(),

@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub incarnation: Incarnation,
     pub start: Start,
     pub stopped_cleanly: bool,
+    pub has_unspent_stop: bool,
     pub finder: Option<Arc<LeaderFinder>>,
     pub era: Start,
     pub disks: Option<Arc<Disks>>,
@@ -92,6 +93,7 @@ impl Shared {
             incarnation,
             start,
             stopped_cleanly: false,
+            has_unspent_stop: false,
             finder: None,
             era: Start(0),
             disks: None,
@@ -195,6 +197,15 @@ impl Member {
     /// Whether control recorded a clean stop of this very disk (rule 11).
     pub fn stopped_cleanly(&self) -> bool {
         self.shared.stopped_cleanly
+    }
+
+    /// Whether the catalog's log is as a clean stop left it. Call it just before opening that log.
+    pub async fn spend_clean_stop(&self) -> ControlResult<bool> {
+        if self.shared.has_unspent_stop {
+            self.call_control(keyfall_proto::control::SpendCleanStop { start: self.start() })
+                .await?;
+        }
+        Ok(self.shared.has_unspent_stop || self.stopped_cleanly())
     }
 
     pub fn view(&self) -> Arc<ClusterView> {

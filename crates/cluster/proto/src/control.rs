@@ -59,6 +59,12 @@ pub struct CatalogsErased {
     pub start: keyfall_types::Start,
 }
 
+/// The node is about to open its catalog's log, so no later start may go by its last clean stop (rule 11).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpendCleanStop {
+    pub start: keyfall_types::Start,
+}
+
 /// From range leaders, after a split or a change of members.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportRanges {
@@ -491,6 +497,7 @@ requests! {
     GroupFilled => ControlResult<()>, "control.group-filled", Foreground, [Storage];
     CatalogsErased => ControlResult<()>, "control.catalogs-erased", Foreground, [Storage], OPEN_TO_EVICTED;
     DiskErased => ControlResult<()>, "control.disk-erased", Foreground, [Storage], OPEN_TO_EVICTED;
+    SpendCleanStop => ControlResult<()>, "control.spend-clean-stop", Consensus, [Storage];
     ReportRanges => ControlResult<()>, "control.report-ranges", Foreground, [Storage];
     FindHolders => ControlResult<Vec<NodeId>>, "control.find-holders", Foreground, [Storage];
     FindRanges => ControlResult<Vec<RangeDescriptor>>, "control.find-ranges", Foreground, [Storage, Key];

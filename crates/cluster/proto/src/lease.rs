@@ -129,6 +129,10 @@ pub struct Registered {
     pub stopped_cleanly: bool,
     pub revision: Revision,
     pub time: Timestamp,
+    /// No start has opened the catalog's log since a clean stop. This one must first send
+    /// [`crate::control::SpendCleanStop`].
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub has_unspent_stop: bool,
 }
 
 pub const RENEWALS_PER_LEASE: u32 = 5;

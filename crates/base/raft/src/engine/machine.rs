@@ -18,6 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{LogId, Snapshot, StoredMembership, Types};
 use crate::machine::Members;
+use crate::wal::Log;
 use crate::{Applied, Entry, Machine, NoSpace, SnapshotStream, Stalled};
 
 type SnapshotMeta = alias::SnapshotMetaOf<Types>;
@@ -165,6 +166,20 @@ impl MachineAdapter {
         batch.other_responders.into_iter().for_each(|responder| responder.send(Bytes::new()));
         Ok(())
     }
+}
+
+/// Call it before the replica starts. See [`Machine::proven_commit`].
+pub async fn apply_proven_commits(log: &Log, machine: &Arc<dyn Machine>) -> io::Result<()> {
+    let applied = machine.applied();
+    let unapplied = applied.entries_after(&log.read());
+    let Some(last) = machine.proven_commit(&unapplied) else { return Ok(()) };
+    let entries = Vec::from_iter(log.read().range(applied.index() + 1, last + 1).cloned());
+    // A machine that stalls must not hold up the start.
+    let indexes = Arc::<MachineIndexes>::default();
+    indexes.stopped.cancel();
+    let mut adapter = MachineAdapter::new(machine.clone(), &applied, indexes);
+    let result = adapter.apply(stream::iter(entries).map(|entry| Ok((entry, None)))).await;
+    result.or_else(|error| if Stalled::is_cause_of(&error) { Ok(()) } else { Err(error) })
 }
 
 impl RaftStateMachine<Types> for MachineAdapter {

@@ -14,7 +14,7 @@ use openraft::{EntryPayload, SnapshotPolicy, alias};
 use serde::{Deserialize, Serialize};
 
 pub use self::followers::{Followers, LATE};
-pub use self::machine::{MachineAdapter, MachineIndexes};
+pub use self::machine::{MachineAdapter, MachineIndexes, apply_proven_commits};
 pub use self::network::Network;
 use crate::machine::{Members, Position};
 use crate::{ReplicaId, Timing};

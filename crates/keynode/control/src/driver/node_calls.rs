@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keyfall_net::Peer;
 use keyfall_proto::control::{
     CatalogsErased, ControlError, ControlResult, DiskErased, FindHolders, FindRanges, GroupFilled,
-    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys,
+    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
 };
 use keyfall_proto::keys::FindFingerprints;
 
@@ -22,6 +22,9 @@ impl Service {
         });
         self.handle_relayed(|service, peer, DiskErased { incarnation }| async move {
             service.commit(Command::DiskErased(peer.node, incarnation)).await
+        });
+        self.handle_relayed(|service, peer, SpendCleanStop { start }| async move {
+            service.commit(Command::SpendCleanStop((peer.node, start))).await
         });
         self.handle_relayed(|service, peer, CatalogsErased { start }| async move {
             // A node asks for as long as it hands copies over, which need not go in the log.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
     CatalogsErased, ControlError, ControlResult, DiskErased, FindHolders, GroupFilled,
-    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys,
+    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
 };
 use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{PinHost, Register, Registered, StopCleanly};
@@ -26,6 +26,7 @@ requests! {
     Relayed<Register> => ControlResult<Registered>, "control.relayed-register", Consensus, [Key];
     Relayed<PinHost> => ControlResult<()>, "control.relayed-pin-host", Consensus, [Key];
     Relayed<StopCleanly> => ControlResult<()>, "control.relayed-stop", Consensus, [Key];
+    Relayed<SpendCleanStop> => ControlResult<()>, "control.relayed-spend-clean-stop", Consensus, [Key];
     Relayed<GroupFilled> => ControlResult<()>, "control.relayed-group-filled", Foreground, [Key];
     Relayed<CatalogsErased> => ControlResult<()>, "control.relayed-catalogs-erased", Foreground, [Key];
     Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];

@@ -169,6 +169,8 @@ pub enum Command {
     /// The leader has seen that this step of that incident is done.
     #[serde(with = "keyfall_types::only_v7")]
     FinishStep((u64, keyfall_proto::view::TheftStep)),
+    #[serde(with = "keyfall_types::only_v8")]
+    SpendCleanStop((NodeId, Start)),
 }
 
 /// The command's order, through a shared or a mutable reference alike.

@@ -238,6 +238,9 @@ impl State {
             Command::CatalogsErased((node, start)) => {
                 self.members.catalogs_erased(cx!(self), node, start)?
             }
+            Command::SpendCleanStop((node, start)) => {
+                self.members.spend_clean_stop(&self.view, node, start)?
+            }
             Command::Ranges(ranges) => self.report_ranges(ranges),
             Command::Findings(findings) => self.report_findings(findings),
             Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),

@@ -183,3 +183,18 @@ fn rule_11_a_machine_that_is_rolled_back_while_it_runs_must_start_again() {
     assert_eq!(world.start(11).disk.incarnation, Incarnation(2));
     assert!(world.state.jobs.values().all(|job| job.reports.is_empty()));
 }
+
+#[test]
+fn rule_11_a_clean_stop_counts_until_the_present_start_spends_it() {
+    let (mut world, node) = (World::new(3), NodeId(11));
+    let (start, counter) =
+        (world.state.view.nodes[&node].start, world.state.members[&node].counter);
+    world.apply(Command::Stop(node, StopCleanly { start, counter })).unwrap();
+    let earlier = world.start(11);
+    assert!(earlier.has_unspent_stop && world.start(11).has_unspent_stop);
+    world.apply(Command::SpendCleanStop((node, earlier.start))).unwrap_err();
+    let present = world.start(11);
+    assert!(present.has_unspent_stop);
+    world.apply(Command::SpendCleanStop((node, present.start))).unwrap();
+    assert!(!world.start(11).has_unspent_stop);
+}

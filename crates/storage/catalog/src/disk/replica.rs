@@ -495,9 +495,7 @@ impl Machine for Replica {
         let decode =
             |entry: &Entry| Ok((entry.index, entry.term, RangeOrder::decode(&entry.command)?));
         let orders: Vec<_> = home.watch_over(entries.iter().map(decode).collect())?;
-        let only_commits = orders.iter().all(|(.., order)| {
-            matches!(order, RangeOrder::Commit { .. } | RangeOrder::Relayed { .. })
-        });
+        let only_commits = orders.iter().all(|(.., order)| order.is_from_clients());
         let (replica, work) = (self.clone(), Work { orders, bytes, applied });
         if !only_commits || self.0.applying.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES {
             home.promptly(move || replica.apply_and_write(work)).await
@@ -545,6 +543,11 @@ impl Machine for Replica {
 
     fn is_split(&self, command: &[u8]) -> bool {
         matches!(RangeOrder::decode(command), Ok(RangeOrder::Split(_)))
+    }
+
+    fn proven_commit(&self, entries: &[Entry]) -> Option<u64> {
+        let decode = |it: &Entry| Some((it.index, it.term, RangeOrder::decode(&it.command).ok()?));
+        crate::machine::merge::last_proven(entries.iter().filter_map(decode))
     }
 
     fn parent(&self) -> Option<(GroupKey, u64)> {

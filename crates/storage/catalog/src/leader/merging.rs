@@ -12,7 +12,7 @@ use keyfall_objects::{Rows, Table};
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::control::FindRanges;
 use keyfall_raft::RaftError;
-use keyfall_types::Backoff;
+use keyfall_types::{Backoff, FormatVersion};
 use tokio::time::sleep;
 
 use super::voters::is_only_on;
@@ -209,8 +209,12 @@ pub async fn may_merge(
 pub async fn absorb(
     server: &Server,
     hosted: &Hosted,
-    Absorb { left, offer }: Absorb,
+    Absorb { left, mut offer }: Absorb,
 ) -> Result<Vec<Outcome>, Declined> {
+    // A range that has moved away from the frozen one may have lost its majority since.
+    if hosted.replica.header().is_some_and(|header| header.shape.has_refused(&offer)) {
+        return Ok(vec![Outcome::Closed]);
+    }
     // Only this range's answer can thaw the other, whose leader may not reach this one's.
     let relayed = Target { generation: u64::MAX, ..left };
     if left != relayed && !hosted.group.is_leader() {
@@ -218,6 +222,7 @@ pub async fn absorb(
         let reply = server.net.call(leader.node, Absorb { left: relayed, offer }, CALL_TIMEOUT);
         return reply.await.map_err(|_| RaftError::Uncertain)?.result;
     }
+    offer.holds_up_commits = server.member.view().format >= FormatVersion::V8;
     let outcomes = hosted.commit(&RangeOrder::Absorb(offer)).await?;
     // Clients of the frozen range wait until control knows.
     if let (Some(range), [Outcome::Done(_)]) = (super::shaping::describe(hosted), &outcomes[..]) {

@@ -10,7 +10,7 @@ use keyfall_proto::catalog::RangeDescriptor;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
-use super::{Range, Shape};
+use super::{Range, RangeOrder, Shape};
 use crate::wire::{Outcome, Target};
 
 /// Of each range's rows, and of the right one's ledger. The offer must fit in one log entry.
@@ -22,6 +22,27 @@ pub struct Offer {
     pub shape: Shape,
     pub ledger: Vec<(Bytes, Bytes)>,
     pub rows: Vec<(Table, Bytes, Bytes)>,
+    /// The leader that logged it logs no client's commit until it is committed.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub holds_up_commits: bool,
+}
+
+/// The last merge that the orders behind it prove to be committed. Each comes with its index and term.
+///
+/// A rebuild that was planned without that merge would lose the writes to the absorbed half. A new
+/// leader commits its whole log before it logs an order, so a later term is a proof too.
+pub fn last_proven(log: impl Iterator<Item = (u64, u64, RangeOrder)>) -> Option<u64> {
+    let (mut open, mut proven) = (Vec::new(), None);
+    for (index, term, order) in log {
+        let is_shown = |(_, its_term, holds_up_commits): &&(u64, u64, bool)| {
+            *its_term < term || *holds_up_commits && order.is_from_clients()
+        };
+        proven = proven.max(open.iter().rfind(is_shown).map(|(index, ..)| *index));
+        if let RangeOrder::Absorb(offer) = order {
+            open.push((index, term, offer.holds_up_commits));
+        }
+    }
+    proven
 }
 
 impl Offer {
@@ -32,7 +53,8 @@ impl Offer {
             scan.map(move |(key, value)| (table, key, value))
         };
         let ledger = ledger.rows().map(|(key, value)| (key.into(), value)).collect();
-        Self { rows: Table::ALL.into_iter().flat_map(of_table).collect(), shape, ledger }
+        let rows = Table::ALL.into_iter().flat_map(of_table).collect();
+        Self { rows, shape, ledger, holds_up_commits: false }
     }
 }
 
@@ -63,6 +85,16 @@ impl Shape {
         offer.shape.frozen_for.is_some_and(|left| self.is_unchanged_since(left))
             && self.borders(&offer.shape.descriptor)
             && self.bytes <= MAX_MERGED_BYTES
+    }
+
+    /// Whether no range has taken the offer, or ever will. Generations only grow along the ranges that
+    /// have ended at this border, so the shape of any replica shows that, however old it is.
+    pub fn has_refused(&self, offer: &Offer) -> bool {
+        self.borders(&offer.shape.descriptor)
+            && offer
+                .shape
+                .frozen_for
+                .is_some_and(|left| self.descriptor.generation > left.generation)
     }
 
     /// Moves to a later generation that is also above `floor`, for the entry at `index`.
@@ -100,9 +132,7 @@ impl Range {
             if shape.is_unchanged_since(left) {
                 shape.raise_generation(index, 0);
             }
-            // Generations only grow along the ranges that have ended at this border.
-            let is_refused = shape.borders(right) && shape.descriptor.generation > left.generation;
-            return if is_refused { Outcome::Closed } else { Outcome::Elsewhere };
+            return if shape.has_refused(&offer) { Outcome::Closed } else { Outcome::Elsewhere };
         }
         offer
             .rows

@@ -82,6 +82,10 @@ impl RangeOrder {
         }
     }
 
+    pub fn is_from_clients(&self) -> bool {
+        matches!(self, Self::Commit { .. } | Self::Relayed { .. })
+    }
+
     fn of_one(submission: Submission, mut stamp: Stamp) -> Self {
         let Submission { from, progress, retention_now, commits, steady } = submission;
         stamp.steady = stamp.steady.max(steady);

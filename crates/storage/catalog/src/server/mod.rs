@@ -80,6 +80,9 @@ pub struct Hosted {
     pub splits_at_damage: AtomicBool,
     /// It is empty, and the last search of control's directory did not find its range.
     is_unlisted: AtomicBool,
+    /// Whether a merge that was proposed here may be uncommitted. Clients' commits wait for that, so each
+    /// proves the merges before it.
+    has_open_merge: tokio::sync::RwLock<bool>,
     proposing: exposure::Proposing,
     vouching: vouching::Vouching,
 }
@@ -149,7 +152,6 @@ impl Ranges {
         config.knows_who_is_barred = Arc::new(move || viewer.has_lease());
         let viewer = member.clone();
         config.is_fit_to_lead = Arc::new(move |id| leader::is_fit_to_lead(&viewer, id));
-        config.clean_stop = member.stopped_cleanly();
         config.is_first_start = absences::is_first_start(&member, config.memory.as_deref())?;
         config.log_must_exist = !replicas.is_empty();
         config.log_key = Some(log_key::log_key(member.sealing_key().clone()));
@@ -159,6 +161,9 @@ impl Ranges {
         let factory = Arc::new(Opener(replicas.clone()));
         let opening = async {
             member.stamp_folder(VolumeKind::CatalogLog, log).await?;
+            config.clean_stop = member.spend_clean_stop().await.map_err(|error| {
+                io::Error::new(io::ErrorKind::Interrupted, format!("control refused: {error}"))
+            })?;
             let host = Host::open(net.clone(), config, factory).await?;
             let (member, replicas) = (member.clone(), replicas.clone());
             data_dir.run(DiskQueue::Writes, move || found_ranges(&member, &replicas)).await?;
@@ -363,6 +368,31 @@ impl Hosted {
     }
 
     pub async fn commit(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
+        let is_merge = matches!(order, RangeOrder::Absorb(_));
+        if !is_merge && !order.is_from_clients() {
+            return self.propose(order).await;
+        }
+        if !is_merge {
+            let has_open_merge = self.has_open_merge.read().await;
+            if !*has_open_merge {
+                return self.propose(order).await;
+            }
+        }
+        let mut has_open_merge = self.has_open_merge.write().await;
+        if is_merge {
+            *has_open_merge = true;
+            return self.propose(order).await.inspect(|_| *has_open_merge = false);
+        }
+        if *has_open_merge {
+            // An entry behind a merge whose proposer gave up.
+            self.propose(&RangeOrder::Weighed { excess_bytes: 0 }).await?;
+            *has_open_merge = false;
+        }
+        let _no_merge = has_open_merge.downgrade();
+        self.propose(order).await
+    }
+
+    async fn propose(&self, order: &RangeOrder) -> Result<Vec<Outcome>, Declined> {
         let reply = self.group.propose(order.encode().into()).await?;
         if let Some(outcomes) = decode(&reply).map_err(io::Error::other)? {
             return Ok(outcomes);

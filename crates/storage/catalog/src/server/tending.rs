@@ -64,6 +64,7 @@ async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group)
         pin: leader::Pin::default(),
         splits_at_damage: false.into(),
         is_unlisted,
+        has_open_merge: false.into(),
         proposing,
         vouching: Default::default(),
     });

@@ -164,7 +164,8 @@ async fn ranges_merge_though_control_places_them_apart() {
 }
 
 /// Freezes the second of two ranges. Gives the first with its leader, and the order that merges them.
-async fn merge_to_commit(voters: u32) -> (Cluster, Led, RangeOrder) {
+/// Before format 8, no such order `holds_up_commits`.
+async fn merge_to_commit(voters: u32, holds_up_commits: bool) -> (Cluster, Led, RangeOrder) {
     let settings = Settings { range_split_bytes: 40_000, ..Settings::default() };
     let mut cluster = Cluster::in_memory(voters, voters, settings).await;
     for number in 0..10 {
@@ -179,14 +180,15 @@ async fn merge_to_commit(voters: u32) -> (Cluster, Led, RangeOrder) {
         (leader_of(left.id), cluster.ranges(leader_of(right.id)).replica(right.id));
     let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
     frozen.commit(&freeze).await.unwrap();
-    let offer = frozen.replica.offer().await.unwrap().unwrap();
+    let mut offer = frozen.replica.offer().await.unwrap().unwrap();
+    offer.holds_up_commits = holds_up_commits;
     (cluster, (left.clone(), leader), RangeOrder::Absorb(offer.into()))
 }
 
 /// One node of three is left, with a merge and a later write to the absorbed half that it has only logged.
 /// Gives that node, and the write's version.
-async fn survivor_of_an_unapplied_merge() -> (Cluster, NodeId, VersionId) {
-    let (mut cluster, (left, leader), merge) = merge_to_commit(3).await;
+async fn survivor_of_an_unapplied_merge(holds_up_commits: bool) -> (Cluster, NodeId, VersionId) {
+    let (mut cluster, (left, leader), merge) = merge_to_commit(3, holds_up_commits).await;
     let survivor = NodeId(leader.0 % 3 + 1);
     let lost = Vec::from_iter(nodes(1..=3).into_iter().filter(|node| *node != survivor));
     // A follower applies at once only the first commits that it hears of after a pause.
@@ -231,27 +233,23 @@ async fn is_kept_by_a_rebuild(cluster: &Cluster, survivor: NodeId, version: Vers
 
 #[tokio::test(start_paused = true)]
 async fn a_rebuild_keeps_the_writes_after_a_merge_that_the_survivor_had_not_applied() {
-    let (cluster, survivor, version) = survivor_of_an_unapplied_merge().await;
+    let (cluster, survivor, version) = survivor_of_an_unapplied_merge(false).await;
     assert!(is_kept_by_a_rebuild(&cluster, survivor, version).await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: rebuild-undoes-a-merge"]
 async fn a_rebuild_keeps_the_writes_after_a_merge_that_a_restarted_survivor_had_not_applied() {
-    let (mut cluster, survivor, version) = survivor_of_an_unapplied_merge().await;
+    let (mut cluster, survivor, version) = survivor_of_an_unapplied_merge(true).await;
     cluster.kill(survivor).await;
     cluster.start_node(survivor).await.unwrap();
     sleep(Duration::from_secs(5)).await;
-    assert!(
-        is_kept_by_a_rebuild(&cluster, survivor, version).await,
-        "open bug: rebuild-undoes-a-merge"
-    );
+    assert!(is_kept_by_a_rebuild(&cluster, survivor, version).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_list_of_replicas_names_the_merge_that_a_rebuild_would_undo() {
     for restarts in [false, true] {
-        let (mut cluster, survivor, _) = survivor_of_an_unapplied_merge().await;
+        let (mut cluster, survivor, _) = survivor_of_an_unapplied_merge(false).await;
         if restarts {
             cluster.kill(survivor).await;
             cluster.start_node(survivor).await.unwrap();
@@ -265,28 +263,42 @@ async fn a_list_of_replicas_names_the_merge_that_a_rebuild_would_undo() {
 
 #[tokio::test(start_paused = true)]
 async fn a_list_of_replicas_applies_no_merge_that_a_majority_lacks() {
-    let (cluster, (left, leader), merge) = merge_to_commit(5).await;
+    let (mut cluster, (left, leader), merge) = merge_to_commit(5, true).await;
     let (follower, limit) = (NodeId(leader.0 % 5 + 1), Duration::from_secs(5));
     let others = nodes(1..=5).into_iter().filter(|node| ![leader, follower].contains(node));
     others.for_each(|node| cluster.network.isolate(node));
     let log_end = || cluster.ranges(follower).replica(left.id).group.log_end();
     let before = log_end();
-    _ = timeout(limit / 10, cluster.ranges(leader).replica(left.id).commit(&merge)).await;
+    _ = timeout(limit / 50, cluster.ranges(leader).replica(left.id).commit(&merge)).await;
     assert!(log_end() > before, "not set up");
+
+    // A write that got into the log behind the merge would pass for its proof.
+    _ = timeout(limit, put_padded(&cluster.catalog, "a", 1)).await;
 
     let control = cluster.network.join(NodeId(101), Role::Key);
     let reports = control.call(follower, ListReplicas, limit).await.unwrap().unwrap();
     assert!(reports.iter().any(|it| it.range.span == left.span));
+    cluster.kill(follower).await;
+    cluster.start_node(follower).await.unwrap();
+    sleep(limit).await;
+    assert!(cluster.ranges_on(follower).iter().any(|it| it.span == left.span));
 }
 
-/// As if its leader had been paused, while the neighbour moved away, just before the freeze.
-#[tokio::test(start_paused = true)]
-#[should_panic = "open bug: frozen-range-waits-for-neighbour"]
-async fn a_range_that_froze_late_serves_while_its_neighbour_has_no_majority() {
+/// As if the second range's leader had been paused just before the freeze. Meanwhile the first moves from
+/// nodes 3 to 5 to nodes 1 to 3, and these of them die. Says whether the second serves again.
+async fn serves_after_a_late_freeze(dead: &[u32]) -> bool {
     let (mut cluster, right) = small_neighbours_apart().await;
-    let left = cluster.ranges_on(NodeId(1)).remove(0);
-    for node in nodes(1..=2) {
-        cluster.kill(node).await;
+    // Too large to merge by themselves, and too small to split again.
+    cluster.change_view(|view| view.settings.range_split_bytes = 100_000);
+    cluster.world.lock().placement = nodes(3..=5);
+    sleep(Duration::from_secs(45)).await;
+    let (left, _) = cluster.leaders().into_iter().find(|(it, _)| it.id != right).unwrap();
+    assert_eq!(left.voters, nodes(3..=5), "not set up");
+    cluster.world.lock().placement = nodes(1..=3);
+    sleep(Duration::from_secs(45)).await;
+    cluster.lead_at(right, NodeId(4)).await;
+    for node in dead {
+        cluster.kill(NodeId(*node)).await;
     }
     let read = || {
         let (name, bytes) = (bucket().object("z"), Wanted::Nothing);
@@ -294,7 +306,21 @@ async fn a_range_that_froze_late_serves_while_its_neighbour_has_no_majority() {
     };
     assert!(read().await.is_ok(), "not set up");
     let freeze = RangeOrder::Freeze(Target { range: left.id, generation: left.generation });
-    cluster.ranges(NodeId(5)).replica(right).commit(&freeze).await.unwrap();
-    sleep(Duration::from_mins(1)).await;
-    assert!(read().await.is_ok(), "open bug: frozen-range-waits-for-neighbour");
+    cluster.ranges(NodeId(4)).replica(right).commit(&freeze).await.unwrap();
+    // The next leader finds the merge begun.
+    cluster.lead_at(right, NodeId(5)).await;
+    sleep(Duration::from_secs(5)).await;
+    read().await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_froze_late_serves_while_its_neighbour_has_no_majority() {
+    assert!(serves_after_a_late_freeze(&[1, 2]).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: frozen-range-waits-for-neighbour"]
+async fn a_range_that_froze_late_serves_while_its_neighbour_has_no_voter() {
+    let serves = serves_after_a_late_freeze(&[1, 2, 3]).await;
+    assert!(serves, "open bug: frozen-range-waits-for-neighbour");
 }

@@ -67,7 +67,8 @@ async fn expect_no_names_passed_on(cluster: Cluster, leader: NodeId) {
     let target = Target { range: RangeId(1), generation: 1 };
     let shape =
         cluster.ranges(follower).replica(RangeId(1)).replica.header().unwrap().shape.clone();
-    let offer = Box::new(Offer { shape, ledger: Vec::new(), rows: Vec::new() });
+    let offer =
+        Box::new(Offer { shape, ledger: Vec::new(), rows: Vec::new(), holds_up_commits: true });
     let write = Write { target, submissions: Vec::new(), may_forward: true };
     let judge = Judge { target, chunks: Vec::new(), may_forward: true };
     caller.call(follower, write, limit).await.unwrap();

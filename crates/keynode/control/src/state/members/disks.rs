@@ -347,6 +347,7 @@ impl Members {
             resumed.unwrap_or(if is_ahead { on_disk } else { highest.max(on_disk).next() });
         record.counter = disk.map(|mark| mark.counter).unwrap_or_default();
         (record.keys, record.stopped_cleanly) = (KeyReport::default(), false);
+        record.has_unspent_stop = false;
         if disk.is_some() && !is_member {
             // This may be a disk from before the erasure, which no proof since has covered.
             record.unerased_since.get_or_insert(revision);

@@ -1,5 +1,6 @@
 //! Starts, incarnations and leases (rule 11).
 
+use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::control::{KeyReport, KmsUse};
 use keyfall_proto::lease::{DiskMark, Register, Registered, Renewal};
 use keyfall_proto::view::{ClusterView, Membership, NodeKind};
@@ -90,6 +91,12 @@ impl Members {
             let was_meant = record.stopped_cleanly || node.membership == Membership::Evicted;
             record.crashes.note_start(cx.clock.uptime(), was_meant, evict_after);
         }
+        // A start that goes by the stop without spending it must leave none for the next.
+        record.has_unspent_stop |= record.stopped_cleanly;
+        record.has_unspent_stop &= cx.view.format >= FormatVersion::V8
+            && kind == NodeKind::Storage
+            && !id.is_further_disk()
+            && node.membership != Membership::Evicted;
         let answer = Registered {
             disk: DiskMark {
                 cluster: cx.cluster.unwrap_or_default(),
@@ -106,6 +113,7 @@ impl Members {
             stopped_cleanly: std::mem::take(&mut record.stopped_cleanly),
             revision: Revision::default(),
             time: cx.clock.now(),
+            has_unspent_stop: record.has_unspent_stop,
         };
         if cx.view.format >= FormatVersion::V2 {
             record.keys = KeyReport::default();
@@ -180,6 +188,19 @@ impl Members {
         record.counter = record.counter.max(counter);
         (record.closed, record.stopped_cleanly) = (true, true);
         record.renewals
+    }
+
+    pub(in crate::state) fn spend_clean_stop(
+        &mut self,
+        view: &ClusterView,
+        id: NodeId,
+        start: Start,
+    ) -> ControlResult<()> {
+        if !view.is_present_start(id, start) || self.records[&id].closed {
+            return Err(ControlError::Invalid("that start of the node has ended".into()));
+        }
+        self.records[&id].has_unspent_stop = false;
+        Ok(())
     }
 
     /// Marks the node as down, unless it has renewed again since. Returns whether it did.

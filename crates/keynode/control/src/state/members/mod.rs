@@ -166,6 +166,9 @@ pub struct NodeRecord {
     /// When it came with an empty disk and left its last one elsewhere, by control's uptime.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub(super) left_disk_behind: Option<Duration>,
+    /// It has stopped cleanly, and no start since has opened its catalog's log.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub(super) has_unspent_stop: bool,
 }
 
 impl Members {

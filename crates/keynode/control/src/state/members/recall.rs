@@ -184,6 +184,7 @@ impl Members {
                 record.disk_replaced = Some(cx.view.revision);
             }
             (node.up, record.closed, record.stopped_cleanly) = (false, true, false);
+            record.has_unspent_stop = false;
             (record.standing, record.unfit_since) = (None, None);
             // Groups may have moved to this node since the backup.
             record.former_groups = None;
@@ -195,7 +196,7 @@ impl Members {
     /// The node must start again, so that control reads its disk. It stays up, so that fences outwait its lease.
     pub(in crate::state) fn close_for_recall(&mut self, id: NodeId) {
         let record = &mut self.records[&id];
-        (record.closed, record.stopped_cleanly) = (true, false);
+        (record.closed, record.stopped_cleanly, record.has_unspent_stop) = (true, false, false);
         (record.standing, record.former_groups) = (None, None);
     }
 
