@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -177,3 +178,36 @@ def test_rules_rest_while_their_tenant_is_suspended(cluster: Cluster) -> None:
     assert objects(suspended) == kept
     cluster.admin("tenant", "resume", suspended.name)
     eventually(lambda: not versions(suspended.client()))
+
+
+def revocation_of(key: Tenant) -> str:
+    """Revokes the access key, and returns the command's warnings."""
+    order = ["access-key", "revoke", key.name, key.access_key, "--yes"]
+    command = [os.environ["KEYFALL"], *order, "--config", str(key.cluster.directory / "admin.toml")]
+    return subprocess.run(command, capture_output=True, text=True, check=True).stderr
+
+
+def test_a_thiefs_rule_is_named_and_can_be_stopped_before_the_tenant_resumes(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    cluster, stolen = tenant.cluster, tenant.with_new_key()
+    put_rules(stolen.client(), DAILY)
+    cluster.admin("tenant", "suspend", tenant.name, "--yes")
+    eventually(lambda: "LIFECYCLE RULES" in revocation_of(stolen))
+    assert "LIFECYCLE RULES" not in revocation_of(tenant.with_new_key())
+    cluster.admin("tenant", "pause-rules", tenant.name)
+    cluster.admin("tenant", "resume", tenant.name)
+    assert "rules-paused" in [it["kind"] for it in cluster.admin("status")["warnings"]]
+
+    # Another tenant's later objects show how far the rules would have come.
+    s3.put_object(Bucket="data", Key="a", Body=b"body")
+    other = cluster.new_tenant().client()
+    other.create_bucket(Bucket="data")
+    put_rules(other, DAILY)
+    for _ in range(2):
+        other.put_object(Bucket="data", Key="a", Body=b"body")
+        eventually(lambda: not versions(other))
+    assert s3.get_object(Bucket="data", Key="a")["Body"].read() == b"body"
+
+    cluster.admin("tenant", "resume-rules", tenant.name)
+    eventually(lambda: "Contents" not in s3.list_objects_v2(Bucket="data"))

@@ -170,6 +170,18 @@ paths:
       parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
       requestBody: { $ref: "#/components/requestBodies/Tenants" }
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/pause-rules:
+    post:
+      summary: Stop these tenants' lifecycle rules, also beyond a suspension. Returns once no rule removes anything
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody: { $ref: "#/components/requestBodies/Tenants" }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
+  /v1/resume-rules:
+    post:
+      summary: Let the lifecycle rules act again
+      parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
+      requestBody: { $ref: "#/components/requestBodies/Tenants" }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/tenants/{tenant}/max-retention:
     parameters: [{ $ref: "#/components/parameters/Tenant" }]
     post:

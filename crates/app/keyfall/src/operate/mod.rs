@@ -23,6 +23,7 @@ mod prune;
 mod rekey;
 pub mod reprotect;
 pub mod root_key;
+mod rules;
 pub mod settings;
 pub mod status;
 mod successors;

@@ -12,7 +12,7 @@ use keyfall_proto::view::Deletion;
 use keyfall_proto::view::{Action, KeyTerms, Resource};
 
 use super::progress::{self, ProgressDisplay};
-use super::{Session, TenantsArg, keys_at_risk, reprotect, status, successors, tenant_name};
+use super::{Session, TenantsArg, keys_at_risk, reprotect, rules, status, successors, tenant_name};
 use crate::client::{Api, escaped, tenant_path};
 use crate::{exit, output};
 
@@ -56,6 +56,10 @@ pub enum Command {
     },
     /// End a suspension
     Resume(TenantsArg),
+    /// Stop the lifecycle rules of tenants, also beyond a suspension, such as those that a thief has set
+    PauseRules(TenantsArg),
+    /// Let the lifecycle rules act again
+    ResumeRules(TenantsArg),
     /// Refuse new retentions that are longer than this. Those that are set stay
     MaxRetention {
         #[arg(value_parser = tenant_name())]
@@ -172,6 +176,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let done: Done = api.post("/resume", &SomeTenants { tenants: tenants.which() }).await?;
             out.report(&done, || format!("Clients of {} are served.", tenants.describe()))
         }
+        Command::PauseRules(tenants) => rules::pause(&tenants, true, session).await,
+        Command::ResumeRules(tenants) => rules::pause(&tenants, false, session).await,
         Command::MaxRetention { tenant, most: Cap(most) } => {
             let cap = MaxRetention { max_retention_s: most.map(|it| it.as_secs()) };
             let _: Done = api.post(&tenant_path(&tenant, "/max-retention"), &cap).await?;
@@ -330,6 +336,7 @@ pub async fn run_access(command: AccessCommand, session: &Session) -> Result<()>
             output::confirm(yes, &format!("Clients that use {access_key} will be refused."))?;
             let path = tenant_path(&tenant, &format!("/access-keys/{}", escaped(&access_key)));
             out.report(&api.delete::<Done>(&path).await?, || format!("Revoked {access_key}"))?;
+            rules::warn_of_those_set_by(&api, &tenant, &access_key).await;
             api.check_lasting()
         }
     }

@@ -178,6 +178,8 @@ fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("POST", "/v1/access-keys/successors", json!({ "tenants": "all" }), 200);
     check("POST", "/v1/suspend", json!({ "tenants": ["other"] }), 200);
     check("POST", "/v1/resume", json!({ "tenants": "all" }), 200);
+    check("POST", "/v1/pause-rules", json!({ "tenants": ["other"] }), 200);
+    check("POST", "/v1/resume-rules", json!({ "tenants": "all" }), 200);
     check("POST", "/v1/tenants/{tenant}/max-retention", json!({ "max_retention_s": 0 }), 400);
     check("POST", "/v1/rekey", json!({ "tenants": ["other"] }), 200);
     check("POST", "/v1/schedule-rekey", json!({ "tenants": "all", "older_than_s": null }), 200);

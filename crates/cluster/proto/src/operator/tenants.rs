@@ -153,6 +153,9 @@ pub enum TenantChange {
     Resume,
     /// `None` lifts the cap.
     MaxRetention(Option<Duration>),
+    /// `false` lets the lifecycle rules act again.
+    #[serde(with = "keyfall_types::only_v8")]
+    PauseRules(bool),
 }
 
 /// Begins to delete the tenant, or is `Blocked` while a version is held.

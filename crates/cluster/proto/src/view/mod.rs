@@ -176,6 +176,11 @@ impl ClusterView {
         self.tenants.get(&tenant).is_some_and(|it| it.is_suspended)
     }
 
+    /// Whether the tenant's lifecycle rules must remove nothing now.
+    pub fn do_rules_rest(&self, tenant: TenantId) -> bool {
+        self.tenants.get(&tenant).is_some_and(|it| it.is_suspended || it.are_rules_paused)
+    }
+
     /// As [`Self::known_access_key`], but also `None` while its tenant is suspended.
     pub fn usable_access_key(&self, id: &str) -> Option<&AccessKey> {
         self.known_access_key(id).filter(|key| !self.is_suspended(key.tenant))
@@ -523,6 +528,9 @@ pub struct Tenant {
     /// By the id of the access key that is replaced. It outlasts that key until the next rotation.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub successions: BTreeMap<String, Succession>,
+    /// Its lifecycle rules rest, also while its clients are served.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub are_rules_paused: bool,
 }
 
 /// How far a tenant's deletion is. Its entry stays for good, so that an old disk still learns of it.

@@ -15,7 +15,6 @@ use super::error::Answer;
 
 impl Caller {
     /// For what only format 8 has.
-    #[expect(dead_code)]
     pub(super) fn refuse_during_upgrade(&self) -> Result<(), ApiError> {
         if self.member()?.view().format < FormatVersion::V8 {
             let advice =

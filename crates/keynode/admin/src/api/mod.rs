@@ -57,6 +57,8 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/tenants/{tenant}/max-retention", post(tenants::set_max_retention))
         .route("/suspend", post(tenants::suspend))
         .route("/resume", post(tenants::resume))
+        .route("/pause-rules", post(tenants::pause_rules))
+        .route("/resume-rules", post(tenants::resume_rules))
         .route("/tenants/{tenant}/keys", get(keys::list))
         .route("/tenants/{tenant}/dry-run", get(keys::dry_run))
         .route("/tenants/{tenant}/write-off", get(write_off::dry_run).post(write_off::order))

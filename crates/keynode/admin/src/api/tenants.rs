@@ -162,6 +162,16 @@ pub async fn resume(caller: Caller, Json(body): Json<SomeTenants>) -> Answer<Don
     caller.change_tenants(body.tenants, TenantChange::Resume).await
 }
 
+pub async fn pause_rules(caller: Caller, Json(body): Json<SomeTenants>) -> Answer<Done> {
+    caller.refuse_during_upgrade()?;
+    caller.change_tenants(body.tenants, TenantChange::PauseRules(true)).await
+}
+
+pub async fn resume_rules(caller: Caller, Json(body): Json<SomeTenants>) -> Answer<Done> {
+    caller.refuse_during_upgrade()?;
+    caller.change_tenants(body.tenants, TenantChange::PauseRules(false)).await
+}
+
 pub async fn set_max_retention(
     caller: Caller,
     Path(tenant): Path<String>,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use keyfall_proto::control::TrustedCas;
 use keyfall_proto::operator::Blocker;
-use keyfall_proto::view::TheftStep;
+use keyfall_proto::view::{Tenant, TheftStep};
 
 use super::Reporter;
 
@@ -19,17 +19,29 @@ pub(super) fn first_few(names: BTreeSet<&str>) -> String {
 }
 
 impl Reporter {
+    /// Names the tenants that are `such`, if there are any.
+    fn tenants_that(&self, such: impl Fn(&Tenant) -> bool) -> Option<String> {
+        let found = self.state.view.tenants.values().filter(|it| such(it) && !it.is_emptied());
+        let names = BTreeSet::from_iter(found.map(|it| &*it.name));
+        (!names.is_empty()).then(|| first_few(names))
+    }
+
     pub(super) fn suspended_tenants(&self) -> Option<Blocker> {
-        let suspended =
-            self.state.view.tenants.values().filter(|it| it.is_suspended && !it.is_emptied());
-        let names = BTreeSet::from_iter(suspended.map(|it| &*it.name));
-        let advice = |names| {
-            format!(
-                "Every S3 request of {} is refused. `keyfall tenant resume` ends that.",
-                first_few(names)
-            )
-        };
-        (!names.is_empty()).then(|| Blocker::new("tenant-suspended", advice(names)))
+        let advice = format!(
+            "Every S3 request of {} is refused. `keyfall tenant resume` ends that. If a thief may have set \
+             lifecycle rules, first run `keyfall tenant pause-rules`.",
+            self.tenants_that(|it| it.is_suspended)?
+        );
+        Some(Blocker::new("tenant-suspended", advice))
+    }
+
+    pub(super) fn paused_rules(&self) -> Option<Blocker> {
+        let advice = format!(
+            "The lifecycle rules of {} remove nothing. Once every bucket has the right rules, run \
+             `keyfall tenant resume-rules`.",
+            self.tenants_that(|it| it.are_rules_paused)?
+        );
+        Some(Blocker::new("rules-paused", advice))
     }
 
     pub(super) fn access_keys_at_risk(&self) -> Option<Blocker> {

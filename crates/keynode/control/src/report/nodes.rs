@@ -162,6 +162,7 @@ impl Reporter {
                 .chain(self.too_small_for_code())
                 .chain(self.unfinished_ca_replacement())
                 .chain(self.suspended_tenants())
+                .chain(self.paused_rules())
                 .chain(self.certificates_at_limit())
                 .collect(),
         }

@@ -158,7 +158,7 @@ impl Expirer {
     /// Returns how long to rest.
     async fn take_page(&self, pass: &mut Pass) -> Result<Duration, Failure> {
         let Scope { bucket, span, epoch, .. } = &pass.scope;
-        if self.server.member.view().is_suspended(bucket.tenant) {
+        if self.server.member.view().do_rules_rest(bucket.tenant) {
             return Ok(PERIOD);
         }
         let (rules, memory) = match pass.rules.take() {

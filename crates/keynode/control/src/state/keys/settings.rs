@@ -90,6 +90,8 @@ pub(in crate::state) fn change_tenants(
         TenantChange::Suspend => ("suspend-tenant", String::new()),
         TenantChange::Resume => ("resume-tenant", String::new()),
         TenantChange::MaxRetention(most) => ("set-max-retention", in_words(most)?),
+        TenantChange::PauseRules(true) => ("pause-rules", String::new()),
+        TenantChange::PauseRules(false) => ("resume-rules", String::new()),
     };
     for id in tenants {
         cx.audit(&order.actor, action, About::Tenant(*id), &detail);
@@ -99,18 +101,24 @@ pub(in crate::state) fn change_tenants(
             TenantChange::Suspend => tenant.is_suspended = true,
             TenantChange::Resume => tenant.is_suspended = false,
             TenantChange::MaxRetention(most) => tenant.max_retention = most.map(to_whole_days),
+            TenantChange::PauseRules(are_paused) => tenant.are_rules_paused = are_paused,
         }
     }
     Ok(())
 }
 
-/// Takes suspensions from a disk that is heard after the others have started. Such a disk's word
+/// Takes suspensions and paused rules from a disk that is heard after the others have started. Such a disk's word
 /// can only take a right away.
 pub(in crate::state) fn take_late_suspensions(cx: &mut Context, later: &ClusterView, source: &str) {
     for (id, theirs) in &later.tenants {
         if theirs.is_suspended && cx.view.tenants.get(id).is_some_and(|it| !it.is_suspended) {
             cx.audit(CLUSTER_ACTOR, "suspend-tenant", About::Tenant(*id), source);
             cx.view.tenant_mut(*id).is_suspended = true;
+        }
+        if theirs.are_rules_paused && cx.view.tenants.get(id).is_some_and(|it| !it.are_rules_paused)
+        {
+            cx.audit(CLUSTER_ACTOR, "pause-rules", About::Tenant(*id), source);
+            cx.view.tenant_mut(*id).are_rules_paused = true;
         }
     }
 }
