@@ -679,6 +679,24 @@ paths:
       responses:
         "200": { description: The node, content: { application/json: { schema: { $ref: "#/components/schemas/Node" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/nodes/withdraw:
+    post:
+      summary: Evict a node that has never started, so that its join tokens admit no host. It changes nothing for a node that has joined
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: The node, as `cluster.toml` has it
+              required: [id, name, kind, address, zone]
+              properties:
+                id: { type: integer }
+                name: { type: string }
+                kind: { enum: [storage, key-voter, key-learner] }
+                address: { type: string }
+                zone: { type: string }
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/nodes/abandon:
     post:
       summary: Give up dead nodes for good. This can lose writes. Answers 409 if one is up, or if most key voters are not

@@ -137,7 +137,9 @@ async fn open(api: &Api, args: OpenArgs, session: &Session) -> Result<()> {
     if stolen == StolenKind::KeyNode {
         api.avoid(&name).await;
     }
-    let opened = api.post("/incidents", &NewIncident { stolen, name, reason, leaked_at }).await;
+    let theft = NewIncident { stolen, name, reason, leaked_at };
+    let order = async || api.post("/incidents", &theft).await;
+    let opened = super::node::even_if_never_started(api, &theft.name, session, order).await;
     let mut incident: IncidentReport = session.naming_blockers("the incident", opened)?;
     let (number, began) = (incident.number, Instant::now());
     eprintln!("Incident {number} is open. The cluster goes on with it if you interrupt this.");

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use keyfall_admin::bodies::{ChangeNode, Done, NodeAction, RebuildRanges, Skipped};
+use anyhow::{Context, Result, bail, ensure};
+use keyfall_admin::bodies::{ChangeNode, Done, ErrorCode, NodeAction, RebuildRanges, Skipped};
 use keyfall_proto::operator::{LostRange, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
 
 use super::blockers::describe;
 use super::progress::ProgressDisplay;
 use super::{Session, patiently};
-use crate::client::{Api, escaped};
+use crate::client::{Api, Refused, escaped};
 use crate::output::{self, bytes};
-use crate::setup::hosts;
+use crate::setup::{ClusterDir, hosts};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,7 +37,7 @@ pub enum Command {
     /// Give up dead nodes for good, so that nothing waits for them. Says first what may be lost
     Abandon(super::abandon::Args),
     /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins.
-    /// A node that waits for a lost folder goes on without it
+    /// A node that waits for a lost folder goes on without it, and a stolen one counts as back
     Resume { name: String },
     /// Rebuild the catalog's ranges that have lost most of their disks, from what is left. A last resort
     RebuildRanges {
@@ -162,10 +162,38 @@ async fn list(api: &Api) -> Result<Vec<NodeInfo>> {
     api.get("/nodes").await
 }
 
+/// Gives an order that sends a node away. Control knows no node that has never started, so this then
+/// takes it from the cluster's folder, and withdraws its join tokens first.
+pub(super) async fn even_if_never_started<T>(
+    api: &Api,
+    name: &str,
+    session: &Session,
+    order: impl AsyncFn() -> Result<T>,
+) -> Result<T> {
+    let is_unknown = |Refused(error): &Refused| error.code == ErrorCode::NotFound;
+    let unknown = match order().await {
+        Err(error) if error.downcast_ref().is_some_and(is_unknown) => error,
+        outcome => return outcome,
+    };
+    let Some(folder) = session.cluster_folder() else {
+        bail!(
+            "{unknown:#}. For a node that has never started, use an admin config in the cluster's folder"
+        );
+    };
+    let node = ClusterDir::open(&folder)?.inventory.find(name).ok_or(unknown)?.founder();
+    let _: Done = api.post("/nodes/withdraw", &node).await?;
+    eprintln!("Control had not heard of {name}. Its join tokens are withdrawn.");
+    order().await
+}
+
 async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -> Result<()> {
     let api = session.api()?;
-    let changed =
-        api.post(&format!("/nodes/{}/change", escaped(name)), &ChangeNode { action }).await;
+    let (route, body) = (format!("/nodes/{}/change", escaped(name)), ChangeNode { action });
+    let order = async || api.post(&route, &body).await;
+    let changed = match body.action {
+        NodeAction::Resume | NodeAction::Drain => order().await,
+        _ => even_if_never_started(&api, name, session, order).await,
+    };
     let mut node: NodeInfo =
         session.naming_blockers(&format!("going on without {name}"), changed)?;
     if let Some(waits) = node.blockers.iter().find(|blocker| blocker.kind == "names-withheld") {

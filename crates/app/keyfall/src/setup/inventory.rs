@@ -89,6 +89,16 @@ pub struct NodeEntry {
 }
 
 impl NodeEntry {
+    pub fn founder(&self) -> Founder {
+        Founder {
+            id: self.id,
+            name: self.name.clone(),
+            kind: self.kind,
+            address: self.address(self.peer_port()),
+            zone: self.zone.clone(),
+        }
+    }
+
     pub fn further_disks(&self) -> impl Iterator<Item = (u8, &String)> {
         (1..MOST_DISKS).zip(&self.disks)
     }
@@ -279,21 +289,14 @@ impl Inventory {
     }
 
     pub fn genesis(&self) -> Genesis {
-        let founder = |node: &NodeEntry| Founder {
-            id: node.id,
-            name: node.name.clone(),
-            kind: node.kind,
-            address: node.address(node.peer_port()),
-            zone: node.zone.clone(),
-        };
         let disks = self.nodes.iter().flat_map(|node| {
             node.further_disks().map(move |(number, _)| Founder {
                 id: node.id.node().disk(number).member(),
                 name: disk_name(&node.name, number),
-                ..founder(node)
+                ..node.founder()
             })
         });
-        let nodes = self.nodes.iter().map(founder).chain(disks).collect();
+        let nodes = self.nodes.iter().map(NodeEntry::founder).chain(disks).collect();
         Genesis { settings: self.settings.clone(), nodes }
     }
 }

@@ -165,6 +165,8 @@ fn check_incidents(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("POST", "/v1/incidents", json!({ "stolen": "storage-node", "name": "storage-1" }), 200);
     let waiver = json!({ "incident": 1, "steps": ["sealing-keys"], "reason": "A drill" });
     check("POST", "/v1/incidents/waive", waiver, 200);
+    let node = json!({ "id": 99, "name": "late", "kind": "storage", "address": "", "zone": "a" });
+    check("POST", "/v1/nodes/withdraw", node, 200);
 }
 
 fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {

@@ -211,3 +211,23 @@ async fn s3_clients_outlast_a_new_ca_for_the_nodes_but_not_one_for_s3() {
     await_refusal(&for_s3).await;
     assert!(is_served(&read("s3-ca.pem")).await);
 }
+
+#[test]
+fn an_unused_join_token_is_withdrawn_by_an_eviction_or_an_incident() {
+    let cluster = Cluster::up(3);
+    cluster.run("tenant create acme");
+    let names = ["key-8", "storage-8", "key-9"];
+    for (name, role) in names.iter().zip(["key", "storage", "key-learner"]) {
+        cluster.run(&format!("node add {name}=127.0.0.1 --role {role} --data-dir data --dir ."));
+    }
+    assert_says(cluster.try_run("node evict key-7 --yes"), 1, &["no node is named"]);
+    for name in &names[..2] {
+        assert_eq!(cluster.json(&format!("node evict {name} --yes"))["state"], "evicted");
+    }
+    cluster.run("reprotect acme --yes");
+    assert_eq!(cluster.json("certificate show acme")["disks_outstanding"], serde_json::json!([]));
+
+    assert_eq!(cluster.json("incident open --key-node key-9 --yes")["contained"], true);
+    assert_says(cluster.try_run("node token key-9 --dir ."), 1, &["reported as stolen"]);
+    audited(&cluster, "admin", "withdraw-node");
+}

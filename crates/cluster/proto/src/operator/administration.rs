@@ -73,6 +73,9 @@ pub enum Administration {
     OpenIncident(crate::view::Stolen),
     #[serde(with = "keyfall_types::only_v7")]
     WaiveSteps(super::StepWaiver),
+    /// This node has never started, and none of its join tokens may admit a host.
+    #[serde(with = "keyfall_types::only_v8")]
+    WithdrawNode(crate::settings::Founder),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.

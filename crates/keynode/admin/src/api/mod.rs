@@ -90,6 +90,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/s3-endpoints", get(endpoints::list))
         .route("/nodes", get(nodes::list))
         .route("/nodes/abandon", post(nodes::abandon))
+        .route("/nodes/withdraw", post(nodes::withdraw))
         .route("/nodes/{node}/change", post(nodes::change))
         .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
         .route("/rebuild-ranges", post(nodes::rebuild_ranges))

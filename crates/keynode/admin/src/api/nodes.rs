@@ -5,13 +5,14 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::Path;
 use keyfall_proto::operator::{
-    Abandon, AbandonWithoutLeader, Abandonment, Blocker, ChangeNode, ClusterStatus,
+    Abandon, AbandonWithoutLeader, Abandonment, Administration, Blocker, ChangeNode, ClusterStatus,
     GetClusterStatus, ListNodes, LostRange, NodeChange, NodeInfo, OverrideRecovery, RebuildRanges,
     SkipOwnRecovery,
 };
+use keyfall_proto::settings::Founder;
 use keyfall_types::Timestamp;
 
-use super::bodies::{self, NodeAction, Skipped};
+use super::bodies::{self, Done, NodeAction, Skipped};
 use super::caller::Caller;
 use super::error::Answer;
 
@@ -64,6 +65,12 @@ pub async fn change(
         caller.node.refuse_while_restoring().await?;
     }
     caller.control(ChangeNode { order: caller.order(), node, change }).await
+}
+
+pub async fn withdraw(caller: Caller, Json(node): Json<Founder>) -> Answer<Done> {
+    caller.refuse_during_upgrade()?;
+    caller.node.refuse_while_restoring().await?;
+    caller.administer(Administration::WithdrawNode(node)).await
 }
 
 /// A key node is asked directly, since control is down while its voters wait (rule 11).

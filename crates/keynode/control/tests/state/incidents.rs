@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use keyfall_control::report;
-use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder, RaiseFormat};
+use keyfall_control::state::{CLUSTER_ACTOR, Command, KeyCommand, KeyOrder, Outcome, RaiseFormat};
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
+use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{
     Administer, Administration, BackupStep, NodeChange, Order, RecordBackup, StepState, StepWaiver,
     Tenants, Webhook, WebhookChange, WebhookSecret,
 };
+use keyfall_proto::settings::Founder;
 use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
 use keyfall_proto::view::{Stolen, Theft, TheftStep};
 use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, NodeId, Timestamp};
@@ -489,5 +491,23 @@ fn the_rise_to_format_8_brings_back_a_waived_theft_and_reopens_no_incident() {
         assert!(world.state.view.is_with_thief(NodeId(11)));
         assert_eq!(theft(&world).awaits(TheftStep::DataKeys), !is_closed);
         assert_eq!(theft(&world).is_open(), !is_closed);
+    }
+}
+
+#[test]
+fn a_withdrawn_join_token_makes_no_host_a_member() {
+    use keyfall_proto::view::NodeKind::{KeyLearner, KeyVoter, Storage};
+    for kind in [KeyVoter, KeyLearner, Storage] {
+        let (mut world, id) = (World::new(3), NodeId(50));
+        let request = Register { kind, ..world.registration(id.0) };
+        let Register { name, address, zone, .. } = request.clone();
+        let node = Founder { id, name, kind, address, zone };
+        administer(&mut world, Administration::WithdrawNode(node));
+        if let Ok(Outcome::Registered(answer)) = world.apply(Command::Register(id, request)) {
+            assert_eq!(kind, Storage, "only a storage node starts while it is evicted");
+            world.apply(Command::DiskErased(id, answer.disk.incarnation)).unwrap();
+        }
+        assert!(world.state.view.is_evicted(id));
+        assert!(outstanding_after_a_job(&mut world).is_empty());
     }
 }

@@ -13,7 +13,7 @@ use keyfall_proto::quota::{Quota, Usage};
 use keyfall_proto::settings::SettingsChange;
 use keyfall_proto::view::{Code, Rights, Stolen};
 use keyfall_proto::write_off::FruitlessSearch;
-use keyfall_types::{ChunkId, Fingerprint, KeyVersion, TenantId, Timestamp};
+use keyfall_types::{ChunkId, Fingerprint, KeyVersion, NodeId, TenantId, Timestamp};
 
 use crate::run::Run;
 
@@ -203,6 +203,10 @@ impl Run {
                 Administration::SkipRecovery(name),
                 Administration::GiveUpDisks { nodes: vec![node], detail: String::new() },
             ]),
+            8 if self.one_in(4) => {
+                let id = self.pick([4, 6, 19].map(NodeId));
+                Administration::WithdrawNode(crate::nodes::founder(id))
+            }
             8 => {
                 let nodes = vec![self.down_node()];
                 Administration::Abandon(AbandonedNodes { nodes, is_in_effect: false })

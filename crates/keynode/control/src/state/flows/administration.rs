@@ -66,6 +66,7 @@ impl State {
             }
             Administration::OpenIncident(stolen) => return self.open_incident(&order, stolen),
             Administration::WaiveSteps(waiver) => return self.waive_steps(&order, waiver),
+            Administration::WithdrawNode(node) => return self.withdraw_node(&order.actor, node),
             Administration::PkiStep((step, bundle)) => {
                 incidents::note_pki_step_in_incidents(&mut self.view, &step);
                 self.view.ca_bundle = Some(bundle.clone());

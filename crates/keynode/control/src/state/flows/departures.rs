@@ -3,13 +3,16 @@
 use keyfall_proto::catalog::RangeDescriptor;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{AbandonedNodes, NodeChange, Order};
+use keyfall_proto::settings::Founder;
 use keyfall_proto::view::{EVERY_DISK, Membership, NodeKind};
 use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, SurveyId};
 
 use crate::rebuilds::lost_majority;
 use crate::state::audit::About;
 use crate::state::context::cx;
-use crate::state::{CLUSTER_ACTOR, DepartureStage, Gap, Reason, State, Without, placement};
+use crate::state::{
+    CLUSTER_ACTOR, DepartureStage, Gap, Reason, State, Without, check_name, invalid, placement,
+};
 
 impl State {
     pub(super) fn abandon(&mut self, actor: &str, order: &AbandonedNodes) -> ControlResult<()> {
@@ -33,6 +36,32 @@ impl State {
         // A survey may have counted copies on these disks, or rows that only they had.
         if has_lost_witness {
             self.void_surveys();
+        }
+        Ok(())
+    }
+
+    /// Control first hears of a node when it starts. So to withdraw an unused join token, it adds
+    /// that node as one that an operator has evicted.
+    pub(super) fn withdraw_node(&mut self, actor: &str, node: Founder) -> ControlResult<()> {
+        check_name("node", &node.name)?;
+        let id = node.id;
+        match (self.view.nodes.get(&id), self.view.node_named(&node.name)) {
+            // It has joined meanwhile, so the caller's next order finds it.
+            (Some(known), _) if known.goes_by(&node.name) => return Ok(()),
+            (None, Err(_)) if !id.is_further_disk() => {}
+            _ => {
+                return invalid(
+                    "another node has that id or name; is this the cluster's own folder?",
+                );
+            }
+        }
+        self.audit(actor, "withdraw-node", About::Cluster, &node.name);
+        self.add_node(node);
+        self.members.keep_out(id);
+        self.evict(actor, id);
+        // A restored control may only have forgotten the node.
+        if !self.recovery.was_restored() {
+            self.members.note_never_started(cx!(self), id);
         }
         Ok(())
     }

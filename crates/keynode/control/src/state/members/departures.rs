@@ -417,6 +417,14 @@ impl Members {
         cx.audit(actor, "evicted", About::Cluster, cx.view.nodes[&id].name.clone());
     }
 
+    /// The evicted node has no disk for certificates to list, and no catalog to get a sealing key for.
+    pub(in crate::state) fn note_never_started(&mut self, cx: &mut Context, id: NodeId) {
+        let is_storage = cx.view.is_storage(id);
+        self.records[&id].unerased_since = (!is_storage).then_some(Revision(0));
+        cx.change_condition(id, |condition| condition.has_erased_all = is_storage);
+        self.publish_exit(cx, id);
+    }
+
     /// An evicted node says that it has erased its disk. Returns whether certificates may take its word.
     pub(in crate::state) fn accept_erasure(
         &mut self,
