@@ -38,6 +38,7 @@ mod routine_jobs;
 mod rule_clocks;
 mod safety;
 mod several_disks;
+mod statements;
 mod status;
 mod successors;
 mod suspensions;

@@ -45,23 +45,29 @@ pub async fn attest(api: &Api, args: DestroyedArgs, stolen: bool, out: Output) -
         stolen,
     };
     let serials: Vec<u64> = api.post("/destroyed-disks", &body).await?;
+    let fate = if stolen { "stolen" } else { "destroyed" };
+    let claim = match (former, stolen) {
+        (false, _) => format!("the outstanding disk of {} is {fate}", body.node),
+        (true, false) => format!("EVERY disk that {} ran on earlier is {fate}", body.node),
+        (true, true) => format!("a disk that {} ran on earlier is {fate}", body.node),
+    };
     let consequence = format!(
-        "You attest that the outstanding disk of {} in {} is {}.",
-        body.node,
-        in_words(&serials),
-        if stolen { "stolen" } else { "destroyed" }
+        "You attest that {claim}, in {}, and in later ones that list it.",
+        in_words(&serials)
     );
     output::confirm(yes, &consequence)?;
     body.dry_run = false;
     let serials: Vec<u64> = api.post("/destroyed-disks", &body).await?;
     out.report(&json!({ "serials": serials }), || {
-        format!("The disk has an addendum in {}. Export the evidence again.", in_words(&serials))
+        let again = if serials.is_empty() { "" } else { " Export the evidence again." };
+        format!("The disk has an addendum in {}.{again}", in_words(&serials))
     })
 }
 
 fn in_words(serials: &[u64]) -> String {
     match serials.len() {
-        ..=SERIALS_SHOWN => format!("certificate(s) {}", output::list(serials)),
+        0 => "no certificate so far".into(),
+        1..=SERIALS_SHOWN => format!("certificate(s) {}", output::list(serials)),
         count => format!("{count} certificates, from {} to {}", serials[0], serials[count - 1]),
     }
 }

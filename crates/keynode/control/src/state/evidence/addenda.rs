@@ -7,6 +7,7 @@ use keyfall_proto::view::{ClusterView, Excuse};
 use keyfall_types::{FormatVersion, NodeId, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::statements::{Statements, disks_named};
 use super::{Destroyed, Evidence};
 use crate::state::audit::About;
 use crate::state::context::Context;
@@ -50,6 +51,19 @@ pub(in crate::state) struct Addenda {
     /// that volume. `None` means that it still has it.
     #[serde(default, with = "keyfall_types::since_v6")]
     copy_on_write: OrdMap<NodeId, Option<Revision>>,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub(super) statements: Statements,
+}
+
+pub(super) fn is_theft(outcome: &DiskOutcome) -> bool {
+    matches!(outcome, DiskOutcome::Stolen(_))
+}
+
+/// What an incident says of this disk, if a thief has its node.
+pub(super) fn word_of_incident(view: &ClusterView, id: NodeId) -> Option<DiskOutcome> {
+    let (number, theft) = incidents::thefts_of_node(view, id).next()?;
+    let (attested_by, statement) = (theft.opened().actor.clone(), format!("incident {number}"));
+    Some(DiskOutcome::Stolen(TheftStatement { attested_by, statement }))
 }
 
 impl Addenda {
@@ -161,11 +175,9 @@ impl Evidence {
         if incidents::is_word_void(cx.view, id) {
             return;
         }
-        let (record, revision) = (&members[&id], self.destructions[&serial].revision);
+        let revision = self.destructions[&serial].revision;
         // A node that runs on an empty directory has erased nothing.
-        let may_be_another = record.former_disks.any_since(revision)
-            || record.disk_replaced >= Some(revision)
-            || cx.view.restoration.forgot_disks_at >= Some(revision);
+        let may_be_another = members.may_have_changed_disk_since(cx.view, id, revision);
         let Some(disk) = self.listed_disk(serial, id, false).filter(|_| !may_be_another) else {
             return;
         };
@@ -228,7 +240,10 @@ impl Evidence {
             Vec::from_iter(chosen.filter_map(|serial| Some((*serial, disk(*serial)?))))
         };
         let found = listing(*is_former);
-        if !found.is_empty() {
+        // If only the other kind of disk is listed, the operator has more likely mistaken it.
+        let is_early =
+            || !disks_named(view, members, word).is_empty() && listing(!is_former).is_empty();
+        if !found.is_empty() || is_early() {
             return Ok(found);
         }
         let which = match (serial, tenants) {
@@ -268,27 +283,36 @@ impl Evidence {
             let mut disks = self.destructions[&serial].outstanding();
             listed.extend(disks.find(|it| *it == same).map(|disk| (serial, disk)));
         }
+        let (attested_by, statement) = (actor.into(), word.statement.clone());
+        let (outcome, action) = match word.is_stolen {
+            true => (DiskOutcome::Stolen(TheftStatement { attested_by, statement }), "disk-stolen"),
+            false => (DiskOutcome::Destroyed { attested_by, statement }, "disk-destroyed"),
+        };
+        if cx.view.format >= FormatVersion::V8 {
+            let which = if word.is_former { ", former disks" } else { "" };
+            cx.audit(
+                actor,
+                action,
+                About::Cluster,
+                format!("{}{which}: {}", word.node, word.statement),
+            );
+        }
+        self.keep_statement(cx.view, members, keys, word, &listed, &outcome);
         for (serial, disk) in listed {
-            let (attested_by, statement) = (actor.into(), word.statement.clone());
-            let outcome = match word.is_stolen {
-                true => DiskOutcome::Stolen(TheftStatement { attested_by, statement }),
-                false => DiskOutcome::Destroyed { attested_by, statement },
-            };
-            self.add_word_once(cx, serial, disk, outcome);
+            self.add_word_once(cx, serial, disk, outcome.clone());
         }
         Ok(())
     }
 
     /// Adds at most one addendum of theft and one of any other kind for each disk. A stolen disk
     /// may turn up and be destroyed, and one that passed for destroyed may have been stolen.
-    fn add_word_once(
+    pub(super) fn add_word_once(
         &mut self,
         cx: &mut Context,
         serial: u64,
         disk: Outstanding,
         outcome: DiskOutcome,
     ) {
-        let is_theft = |it: &DiskOutcome| matches!(it, DiskOutcome::Stolen(_));
         let says_it = |known: &AddendumFacts| {
             known.disk == disk && is_theft(&known.outcome) == is_theft(&outcome)
         };
@@ -321,14 +345,9 @@ impl Evidence {
     /// Gives an issued certificate an addendum for each stolen disk that it lists as outstanding.
     fn note_stolen_disks(&mut self, cx: &mut Context, serial: u64) {
         for disk @ (id, why) in Vec::from_iter(self.destructions[&serial].outstanding()) {
-            let word = incidents::thefts_of_node(cx.view, id).next().map(|(number, theft)| {
-                TheftStatement {
-                    attested_by: theft.opened().actor.clone(),
-                    statement: format!("incident {number}"),
-                }
-            });
+            let word = word_of_incident(cx.view, id);
             if let Some(word) = word.filter(|_| why != WhyOutstanding::FormerDisk) {
-                self.add_word_once(cx, serial, disk, DiskOutcome::Stolen(word));
+                self.add_word_once(cx, serial, disk, word);
             }
         }
     }

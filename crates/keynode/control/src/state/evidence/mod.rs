@@ -6,6 +6,7 @@
 mod addenda;
 mod limits;
 mod lists;
+mod statements;
 
 use std::mem::take;
 use std::sync::Arc;
@@ -171,6 +172,13 @@ pub struct Issued {
     pub stolen: Vec<NodeId>,
 }
 
+impl Destroyed {
+    fn oldest_key_made(&self, keys: &Keys) -> Revision {
+        let oldest = keys.tenants()[&self.tenant].versions.get(&self.versions[0]);
+        oldest.map(|it| it.made_no_earlier()).unwrap_or_default()
+    }
+}
+
 /// What the certificates share that one command issues.
 #[derive(Clone)]
 struct Batch {
@@ -239,8 +247,7 @@ impl Evidence {
             // A survey that began before the upgrade left no time, and its end is the next one known.
             facts.swept_at.get_or_insert(facts.proof.verified_at);
         }
-        let made = keys.tenants()[&facts.tenant].versions.get(&facts.versions[0]);
-        let made = made.map(|it| it.made_no_earlier()).unwrap_or_default();
+        let made = facts.oldest_key_made(keys);
         let mut copy_on_write = Vec::from_iter(self.addenda.unable_to_erase(made));
         copy_on_write.retain(|id| members[id].unerased_since.is_none_or(|left| left >= made));
         erased_on.retain(|id| !copy_on_write.contains(id));
@@ -344,6 +351,7 @@ impl Evidence {
             self.issue(cx.view, cx.clock, members, keys, *serial, batch.clone());
         }
         self.await_key_nodes(cx, serials.iter().copied());
+        serials.iter().for_each(|serial| self.repeat_statements(cx, members, keys, *serial));
         serials
     }
 

@@ -224,6 +224,11 @@ impl State {
         change: NodeChange,
     ) -> ControlResult<()> {
         let disks = self.view.members_meant_by(addressee);
+        if change == NodeChange::Resume {
+            for id in Vec::from_iter(self.view.disks_of(addressee.node())) {
+                self.evidence.keep_theft_of_disk(&self.view, &self.members, id);
+            }
+        }
         if change == NodeChange::Drain && !self.drain_gaps(&disks).is_empty() {
             let first = &self.view.nodes[&disks[0]];
             let name = if disks.len() > 1 { first.node_name() } else { &first.name }.to_owned();

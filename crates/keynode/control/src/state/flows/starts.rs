@@ -60,6 +60,7 @@ impl State {
     /// What the last disk proved lapses. The node's copies count again only once it has refilled, as
     /// another disk may have taken writes meanwhile.
     fn change_disk(&mut self, id: NodeId, disk: Option<DiskMark>, suspects_folder: bool) {
+        self.evidence.keep_theft_of_disk(&self.view, &self.members, id);
         self.members.swap_disk(
             cx!(self),
             &self.recovery,

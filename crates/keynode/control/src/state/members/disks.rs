@@ -10,8 +10,8 @@ use keyfall_proto::view::{ClusterView, FolderWait, Membership, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, GroupId, Incarnation, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
-use super::Members;
 use super::departures::Reason;
+use super::{Members, UsedDisk};
 use crate::state::audit::About;
 use crate::state::context::Context;
 use crate::state::{CLUSTER_ACTOR, Placement, Recovery, invalid};
@@ -65,6 +65,13 @@ impl FormerDisks {
     /// empty has neither, though it may still have its catalog.
     pub fn any_unerased_since(&self, revision: Revision) -> bool {
         self.disks.values().any(|disk| disk.left >= revision && !disk.left_empty)
+    }
+
+    pub(super) fn unerased(&self) -> impl Iterator<Item = (UsedDisk, Revision)> {
+        self.disks.iter().filter(|(_, disk)| !disk.left_empty).map(|(id, disk)| match *id {
+            FORMER_FOLDERS => (UsedDisk::Left(disk.left), disk.left),
+            _ => (UsedDisk::Known(*id, disk.counter.0), disk.left),
+        })
     }
 
     /// Whether `found` is the present disk, which has not stored the incarnation that it was given.

@@ -16,6 +16,7 @@ mod recall;
 mod searches;
 mod service;
 mod stand_ins;
+mod used_disks;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +46,7 @@ pub use self::join_tokens::refuse_token;
 pub use self::places::Misplaced;
 pub(super) use self::recall::take_condition;
 use self::service::Service;
+pub(super) use self::used_disks::UsedDisk;
 use super::stored::Stored;
 
 #[derive(Clone, Debug, Default, PartialEq)]
