@@ -18,4 +18,4 @@ The first draft waived keys up to a version. Its test showed that a second leak 
 
 A key node's eviction also replaces the credential key, and marks nothing: most evictions are routine.
 
-**Left.** An order in format 6 is not noted, and the upgrade cannot tell its replacement from an eviction's. The command then prints the general line. The webhook's secret derives from the same key, and is not counted.
+**Left.** An order in format 6 is not noted, and the upgrade cannot tell its replacement from an eviction's. The command then prints the general line. The webhook's secret derives from the same key, and has [a problem of its own](bugs/webhook-not-at-risk.md).

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use keyfall_admin::bodies::{AccessKeyAtRisk, Done, WaiveAccessKeys};
+use keyfall_proto::operator::ClusterStatus;
 
 use super::TenantsArg;
 use crate::client::Api;
@@ -25,6 +26,14 @@ async fn fetch(api: &Api) -> Result<Vec<AccessKeyAtRisk>> {
     api.get("/access-keys/at-risk").await
 }
 
+/// A token that is limited to a tenant may not see the cluster's status, and has no webhook.
+async fn warn_of_webhook(api: &Api) {
+    let problems = api.get::<ClusterStatus>("/status").await.map(|it| it.problems);
+    for problem in problems.iter().flatten().filter(|it| it.kind == "webhook-at-risk") {
+        eprintln!("{}", output::plain(&problem.advice));
+    }
+}
+
 fn table(keys: &[AccessKeyAtRisk]) -> String {
     let row = |key: &AccessKeyAtRisk| {
         [key.tenant.clone(), key.access_key.clone(), output::list(&key.label)]
@@ -34,6 +43,7 @@ fn table(keys: &[AccessKeyAtRisk]) -> String {
 
 pub async fn list(api: &Api, out: Output) -> Result<()> {
     let keys = fetch(api).await?;
+    warn_of_webhook(api).await;
     out.report(&keys, || {
         if keys.is_empty() { "No access key is at risk.".into() } else { table(&keys) }
     })
@@ -53,6 +63,7 @@ pub async fn waive(api: &Api, args: WaiveArgs, out: Output) -> Result<()> {
 
 /// For the end of a command that has revoked every tenant's key. It leaves the exit code alone.
 pub async fn warn(api: &Api) {
+    warn_of_webhook(api).await;
     match fetch(api).await {
         Ok(keys) if keys.is_empty() => {}
         Ok(keys) => eprintln!(

@@ -310,3 +310,29 @@ fn a_key_node_whose_file_of_admins_hangs_is_passed_over() {
     assert_eq!(asking.join().unwrap(), 503);
     cluster.run("key revoke acme --yes");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leak_of_every_key_names_the_webhook_and_its_repeat_voids_no_waiver() {
+    let cluster = Cluster::up(3);
+    for tenant in ["acme", "globex"] {
+        fill(&cluster.tenant(tenant)[0]).await;
+    }
+    let receiver = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let set_webhook = format!("webhook set http://{}", receiver.local_addr().unwrap());
+    cluster.run(&set_webhook);
+    cluster.run("sweep pause --all");
+    let order = "reprotect --all --no-wait --yes";
+    assert_says(cluster.try_run(order), 0, &["webhook set URL"]);
+    cluster.run("access-key waive --all --reason Drill --yes");
+    assert_eq!(cluster.problems("webhook-at-risk").len(), 1);
+    cluster.run(&set_webhook);
+
+    assert_says(cluster.try_run(order), 3, &["--again"]);
+    assert_eq!(cluster.problems("access-keys-at-risk"), [""; 0]);
+    assert_eq!(cluster.problems("webhook-at-risk"), [""; 0]);
+
+    cluster.run(&format!("{order} --again"));
+    cluster.run("access-key rotate acme --overlap 1h");
+    let advice = cluster.problems("access-keys-at-risk").remove(0);
+    assert!(advice.contains("Replace those of globex with"), "{advice}");
+}

@@ -414,9 +414,8 @@ impl Service {
         tenants: &Tenants,
         change: KeyOrder,
     ) -> ControlResult<Vec<KeyChange>> {
-        let is_incident =
-            *tenants == Tenants::All && !matches!(change, KeyOrder::Rotate | KeyOrder::Rekey(()));
         let (state, is_all) = (self.read().await?, *tenants == Tenants::All);
+        let is_incident = is_all && state.reports_leak_of_all(&change);
         let order =
             if is_incident { state.access.suspecting_key_node(&state.view, order) } else { order };
         let tenants = tenant_ids(&state, Some(&order), tenants)?;

@@ -1,14 +1,24 @@
 //! Credentials that are still accepted though they should be replaced: access keys, and CAs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use keyfall_proto::control::TrustedCas;
 use keyfall_proto::operator::Blocker;
-use keyfall_proto::view::{Tenant, TheftStep};
+use keyfall_proto::view::{AccessKey, Tenant, TheftStep};
+use keyfall_types::TenantId;
 
 use super::Reporter;
+use crate::state::State;
 
 const NAMES_SHOWN: usize = 5;
+
+/// Parts of sentences, for `status` and for an incident's step.
+pub(super) struct KeysAtRisk {
+    pub which: String,
+    pub next: String,
+    pub are_all_replaced: bool,
+}
 
 pub(super) fn first_few(names: BTreeSet<&str>) -> String {
     let shown = Vec::from_iter(names.iter().copied().take(NAMES_SHOWN)).join(", ");
@@ -44,27 +54,68 @@ impl Reporter {
         Some(Blocker::new("rules-paused", advice))
     }
 
-    pub(super) fn access_keys_at_risk(&self) -> Option<Blocker> {
-        let at_risk =
-            self.state.access.access_keys_at_risk(&self.state.view, &self.state.clock, self.now);
-        let keys = format!(
-            "the secrets of {} access key(s) that still work, of {}. `keyfall access-key at-risk` lists \
-             them. Replace them with `keyfall access-key rotate --all --overlap 72h`",
+    /// What must be done about the access keys that are at risk. `None` if there are none.
+    pub(super) fn keys_at_risk(&self) -> Option<KeysAtRisk> {
+        let State { view, clock, access, .. } = &self.state;
+        let at_risk = access.access_keys_at_risk(view, clock, self.now);
+        let end_of = |id: &String| Some(clock.end_of_overlap(view, view.succession_of(id)?));
+        let due = at_risk.iter().filter(|(_, keys)| keys.iter().any(|id| end_of(id).is_none()));
+        let due = BTreeSet::from_iter(due.map(|(id, _)| *id));
+        let names = |ids: Vec<&TenantId>| {
+            first_few(ids.iter().map(|id| &*view.tenants[*id].name).collect())
+        };
+        // A rotation puts an end on every key of its tenants, also on a successor that is safe.
+        let has_rotated = |(id, tenant): (&TenantId, &Arc<Tenant>)| {
+            let is_safe = |key: &AccessKey| key.credential_version > view.leaked_credential_version;
+            let successors = tenant.successions.values().filter_map(|it| it.successor.as_ref());
+            !due.contains(id) && successors.filter_map(|it| view.access_keys.get(it)).any(is_safe)
+        };
+        let next = match at_risk.values().flatten().map(end_of).max()? {
+            Some(end) if due.is_empty() => format!(
+                "Each is replaced already, and ends by {end}, so do not rotate again. `keyfall access-key \
+                 overlaps` shows which are in use, and `keyfall access-key revoke` ends one sooner"
+            ),
+            _ if view.tenants.iter().any(has_rotated) => format!(
+                "Replace those of {} with `keyfall access-key rotate TENANT... --overlap 72h`. With --all, \
+                 the other tenants' new keys would end too",
+                names(due.iter().collect())
+            ),
+            _ => "Replace them with `keyfall access-key rotate --all --overlap 72h`".into(),
+        };
+        let which = format!(
+            "the secrets of {} access key(s) that still work, of {}. `keyfall access-key at-risk` lists them",
             at_risk.values().map(Vec::len).sum::<usize>(),
-            first_few(at_risk.keys().map(|id| &*self.state.view.tenants[id].name).collect()),
+            names(at_risk.keys().collect()),
         );
-        let theft = self.state.view.open_thefts().find(|(_, it)| it.awaits(TheftStep::AccessKeys));
+        Some(KeysAtRisk { which, next, are_all_replaced: due.is_empty() })
+    }
+
+    pub(super) fn access_keys_at_risk(&self) -> Option<Blocker> {
+        let (KeysAtRisk { which, next, .. }, view) = (self.keys_at_risk()?, &self.state.view);
+        let theft = view.thefts.iter().rfind(|(_, it)| it.awaits(TheftStep::AccessKeys));
         let advice = match theft {
             Some((number, theft)) => format!(
-                "Whoever stole {} may have {keys}, in the order that `keyfall incident show {number}` gives.",
-                self.state.view.name_of_stolen(theft.stolen())
+                "Whoever stole {} may have {which}. {next}. `keyfall incident show {number}` gives the \
+                 order of the steps.",
+                view.name_of_stolen(theft.stolen())
             ),
             None => format!(
-                "Every tenant's key was revoked, so a key node may have been read. Its files yield \
-                 {keys}. If no key node or backup was read, run `keyfall access-key waive --all --reason TEXT`."
+                "After a theft, or a revocation of every tenant's key, somebody may have {which}. {next}. \
+                 If no node or backup was read, run `keyfall access-key waive --all --reason TEXT`."
             ),
         };
-        (!at_risk.is_empty()).then(|| Blocker::new("access-keys-at-risk", advice))
+        Some(Blocker::new("access-keys-at-risk", advice))
+    }
+
+    /// An incident that has the step for it names the webhook itself.
+    pub(super) fn webhook_at_risk(&self) -> Option<Blocker> {
+        let view = &self.state.view;
+        let is_at_risk = view.leaked_credential_version
+            >= Some(self.state.webhook.webhook_credential()?)
+            && !view.open_thefts().any(|(_, it)| it.awaits(TheftStep::Webhook));
+        let advice = "The webhook's secret derives from the same key as the access keys' secrets, and that key \
+                      counts as leaked. Run `keyfall webhook set URL` again, and give the receiver the new secret.";
+        is_at_risk.then(|| Blocker::new("webhook-at-risk", advice))
     }
 
     /// Names the running members whose CAs are `such`, if there are any.

@@ -10,7 +10,7 @@ use keyfall_proto::view::{Membership, Stolen, Theft, TheftStep};
 use keyfall_types::TenantId;
 
 use super::Reporter;
-use super::credentials::first_few;
+use super::credentials::{KeysAtRisk, first_few};
 use crate::state::Without;
 
 type Standing = (StepState, String);
@@ -336,35 +336,17 @@ impl Reporter {
     }
 
     fn access_keys_standing(&self) -> Standing {
-        let at_risk = Vec::from_iter(
-            self.state
-                .access
-                .access_keys_at_risk(&self.state.view, &self.state.clock, self.now)
-                .into_values()
-                .flatten(),
-        );
-        let (view, clock) = (&self.state.view, &self.state.clock);
-        let ends =
-            at_risk.iter().map(|id| Some(clock.end_of_overlap(view, view.succession_of(id)?)));
-        match ends.collect::<Option<Vec<_>>>().map(|ends| ends.into_iter().max()) {
-            Some(None) => replacing_credential_key(),
-            Some(Some(end)) => (
-                StepState::Running,
-                format!(
-                    "{} old access key(s) work, also for the thief, until {end}. `keyfall access-key overlaps` \
-                     shows which are in use, and `keyfall access-key revoke` ends one sooner.",
-                    at_risk.len()
-                ),
-            ),
-            None => (
+        let Some(KeysAtRisk { which, next, are_all_replaced }) = self.keys_at_risk() else {
+            return replacing_credential_key();
+        };
+        let (state, order) = match are_all_replaced {
+            true => (StepState::Running, ""),
+            false => (
                 StepState::Waiting,
-                format!(
-                    "The thief may have the secrets of {} access key(s) that still work. After the steps above, run \
-                     `keyfall access-key rotate --all --overlap 72h`, or with a shorter time, and hand out the successors. \
-                     `keyfall tenant suspend` shuts a tenant meanwhile.",
-                    at_risk.len()
-                ),
+                " Do that after the steps above, and hand out the successors. A shorter overlap is safer, \
+                 and `keyfall tenant suspend` shuts a tenant meanwhile.",
             ),
-        }
+        };
+        (state, format!("The thief may have {which}. {next}.{order}"))
     }
 }

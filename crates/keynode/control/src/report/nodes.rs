@@ -151,6 +151,7 @@ impl Reporter {
                 self.key_problems(),
                 self.open_incidents(),
                 Vec::from_iter(self.access_keys_at_risk()),
+                Vec::from_iter(self.webhook_at_risk()),
             ]
             .concat(),
             warnings: self

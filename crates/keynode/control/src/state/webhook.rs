@@ -54,7 +54,7 @@ impl WebhookQueue {
 
 impl WebhookQueue {
     /// The version of the credential key that the webhook's secret derives from.
-    pub(super) fn webhook_credential(&self) -> Option<keyfall_types::KeyVersion> {
+    pub fn webhook_credential(&self) -> Option<keyfall_types::KeyVersion> {
         self.webhook.as_ref().map(|it| it.secret.credential_version)
     }
 

@@ -1,11 +1,14 @@
 //! What `status` says of access keys after a leak of every key, and of a CA that is being replaced.
 
+use std::time::Duration;
+
 use keyfall_control::state::{Command, KeyCommand, KeyOrder};
 use keyfall_member::Memory;
 use keyfall_proto::control::{NodeLoad, TrustedCas};
 use keyfall_proto::operator::{Administer, Administration, Order, Tenants};
 use keyfall_types::{Fingerprint, FormatVersion, NodeId};
 
+use crate::successors::rotate;
 use crate::world::{TENANT, World, order};
 
 fn revoke_all(world: &mut World) -> Order {
@@ -131,19 +134,34 @@ fn status_warns_from_a_new_ca_until_every_node_has_dropped_the_old_one() {
     assert_eq!(warning(&world, ["new"; 3]), "");
 }
 
-/// The leader logs such an order with no tenants, since each has a job.
 #[test]
-#[should_panic = "open bug: refused-order-voids-waivers"]
-fn a_repeated_order_that_revokes_nothing_voids_no_waiver() {
-    let mut world = World::new(3);
+fn an_order_that_revokes_nothing_is_a_new_leak_unless_one_was_answered_since_the_jobs_began() {
+    let (mut world, repeat) = (World::new(3), KeyOrder::Reprotect { again: false });
+    world.reprotect();
+    assert!(world.state.reports_leak_of_all(&repeat), "the open job is for one tenant's leak");
     revoke_all(&mut world);
     make_due_keys(&mut world);
-    waive(&mut world);
-    assert_eq!(at_risk(&world), [""; 0]);
-    let (order, change) = (
-        world.state.access.suspecting_key_node(&world.state.view, order()),
-        KeyOrder::Reprotect { again: true },
-    );
-    world.apply(Command::ChangeKeys { order, change, tenants: Vec::new() }).unwrap();
-    assert!(at_risk(&world).is_empty(), "open bug: refused-order-voids-waivers");
+    assert!(!world.state.reports_leak_of_all(&repeat));
+    assert!(world.state.reports_leak_of_all(&KeyOrder::Reprotect { again: true }));
+    world.revoke();
+    assert!(world.state.reports_leak_of_all(&repeat), "a key has leaked since");
+}
+
+#[test]
+fn status_asks_for_no_rotation_that_would_end_a_safe_successor() {
+    let advice = |world: &World| {
+        let mut problems = world.reporter().cluster_status().problems.into_iter();
+        problems.find(|it| it.kind == "access-keys-at-risk").unwrap().advice
+    };
+    let mut world = World::new(3);
+    for _leak in 0..2 {
+        revoke_all(&mut world);
+        make_due_keys(&mut world);
+        assert!(advice(&world).contains("rotate --all"));
+        rotate(&mut world, Duration::from_hours(72)).unwrap();
+        assert!(
+            advice(&world).contains("do not rotate again")
+                && !advice(&world).contains("rotate --all")
+        );
+    }
 }

@@ -57,6 +57,29 @@ impl State {
         Ok(Outcome::Done)
     }
 
+    /// Whether an order for all tenants reports a leak of the credential key. One that revokes nothing
+    /// does not, if that key was replaced for a leak after every open job began.
+    pub fn reports_leak_of_all(&self, change: &KeyOrder) -> bool {
+        let (leaked, version) =
+            (self.view.leaked_credential_version, self.view.credential_version());
+        let is_answered = |id: &TenantId| {
+            self.view.tenants[id].is_emptied()
+                || self
+                    .jobs
+                    .get(id)
+                    .is_some_and(|it| it.revoked_revision < self.keys.newest_cluster_key())
+        };
+        match change {
+            KeyOrder::Rotate | KeyOrder::Rekey(()) => false,
+            KeyOrder::Reprotect { again: false }
+                if leaked.map(KeyVersion::next) == Some(version) =>
+            {
+                self.jobs.is_empty() || !self.view.tenants.keys().all(is_answered)
+            }
+            _ => true,
+        }
+    }
+
     pub(in crate::state) fn change_keys(
         &mut self,
         order: &Order,
