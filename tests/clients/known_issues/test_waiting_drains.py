@@ -44,11 +44,11 @@ def test_a_node_keeps_the_last_copy_of_a_log_though_it_restarts_during_its_drain
     lab.order("node", "drain", "storage-1", "--yes")
     require(within(60, lambda: not lab.member("storage-1")["groups"]), "its groups do not move")
     time.sleep(5)
-    require(lab.member("storage-1")["state"] != "evicted", "the drain does not wait")
+    require(lab.member("storage-1")["state"] == "draining", "the drain does not wait")
 
     lab.dev("stop", "storage-1")
     require(within(30, lambda: not lab.member("storage-1")["up"]), "it keeps its lease")
-    expect(lab.member("storage-1")["state"] != "evicted", "the stop has ended the drain")
+    expect(lab.member("storage-1")["state"] == "draining", "the stop has ended the drain")
     lab.dev("start", "storage-1", "--no-wait")
     for folder in folders:
         set_free_inodes(folder, 1000)

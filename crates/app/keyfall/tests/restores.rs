@@ -131,7 +131,9 @@ async fn groups_and_nodes_are_where_they_were_last_and_a_job_finds_every_object(
     for name in ["storage-2", "storage-3"] {
         insist(&cluster, &format!("node drain {name} --wait --yes"));
         cluster.dev(&format!("stop {name}"));
-        eventually("the departure", || (state_of(&cluster, name) == "evicted").then_some(()));
+        let is_its_end = |it: &Value| it["action"] == "drained" && it["detail"] == name;
+        let has_left = || cluster.json_lines("audit list").iter().any(is_its_end);
+        eventually("the departure", || has_left().then_some(()));
     }
     let names: Vec<_> = (0..20).map(|index| format!("later-{index}")).collect();
     for name in &names {
@@ -146,7 +148,7 @@ async fn groups_and_nodes_are_where_they_were_last_and_a_job_finds_every_object(
         .partition(|node| ["storage-2", "storage-3"].contains(&&*node.name));
     start(&cluster, &staying);
     insist(&cluster, "reprotect acme --without-backup --no-wait --yes");
-    assert!(gone.iter().all(|node| state_of(&cluster, &node.name) == "evicted"));
+    assert!(gone.iter().all(|node| state_of(&cluster, &node.name) == "drained"));
     assert!(staying.iter().all(|node| state_of(&cluster, &node.name) == "member"));
     eventually("the job", || {
         assert!(!cluster.run("status acme --json").contains("no-good-copy"));

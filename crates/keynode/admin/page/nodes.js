@@ -12,10 +12,13 @@ const WORST_FIRST = ["bad", "warn", "busy", "good", "muted"];
 /** The names of the nodes whose disks are listed. */
 const opened = new Set();
 
+/** @param {NodeInfo} node */
+const hasLeft = ({ state, up }) => state === "evicted" || (state === "drained" && !up);
+
 /** @type {(node: NodeInfo, sweep: NodeSweep | undefined) => [state: string, tone: Tone, text?: string]} */
 function nodeState(node, sweep) {
   const p99Ms = node.foreground_p99_us / 1000;
-  if (node.state === "evicted") return ["evicted", "muted"];
+  if (hasLeft(node)) return [node.state, "muted"];
   if (!node.up) return ["down", "bad", `down ${duration(node.silent_s)}`];
   if (node.silent_s >= SILENT_AFTER_S && !node.settled) return ["silent", "bad", `silent ${duration(node.silent_s)}`];
   if (Object.keys(node.troubles).length) return ["in trouble", "bad"];
@@ -53,7 +56,7 @@ function draw({ node, tone, text, disks }) {
   const properties = { className: `node ${tone}`, title: `${node.address}, zone ${node.zone}` };
   const head = [element("strong", {}, node.name), text];
   if (disks.length === 0) return element("div", properties, ...head);
-  const members = disks.filter(({ state }) => state !== "evicted");
+  const members = disks.filter((disk) => !hasLeft(disk.node));
   const up = element("div", {}, `${members.filter((disk) => disk.node.up).length} of ${members.length} disks up`);
   const onclick = () => void (opened.delete(node.name) || opened.add(node.name));
   return element(

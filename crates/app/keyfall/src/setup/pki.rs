@@ -235,7 +235,7 @@ async fn require(
     let stolen = cluster.stolen_nodes()?;
     let is_out = |name: &String| {
         let state = members.iter().rfind(|node| node.name == *name).map(|node| node.state);
-        matches!(state, Some(NodeState::Evicting | NodeState::Evicted))
+        matches!(state, Some(NodeState::Evicting | NodeState::Evicted | NodeState::Drained))
             || cluster.inventory.find(name).is_some_and(|node| stolen.contains(&node.id))
     };
     let counts = |node: &TrustStatus| node.up && (ready(node) || !is_out(&node.name));

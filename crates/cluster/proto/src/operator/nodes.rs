@@ -19,7 +19,7 @@ pub struct ListNodes;
 pub enum NodeState {
     Member,
     Draining,
-    /// Has erased all its copies. It is evicted as soon as it stops.
+    /// Has erased all its copies. It leaves the cluster as soon as it stops, and keeps this state.
     Drained,
     Evicting,
     Evicted,
@@ -59,6 +59,10 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    pub fn has_left(&self) -> bool {
+        self.state == NodeState::Evicted || self.state == NodeState::Drained && !self.up
+    }
+
     pub fn with_disks(&self) -> impl Iterator<Item = &Self> {
         [self].into_iter().chain(&self.disks)
     }

@@ -130,6 +130,12 @@ impl ClusterView {
         self.thefts.values().any(|it| it.missing_node() == Some(disk.node().first_disk()))
     }
 
+    /// Whether the disk left at the end of its drain, with no copies. A thief's word does not show that.
+    pub fn has_left_drained(&self, disk: NodeId) -> bool {
+        let condition = self.condition(disk);
+        condition.was_drained && condition.has_erased_copies && !self.is_with_thief(disk)
+    }
+
     pub fn stolen_disks(&self, theft: &Theft) -> Vec<NodeId> {
         theft.stolen().node().into_iter().flat_map(|id| self.disks_of(id.node())).collect()
     }

@@ -101,6 +101,7 @@ impl Reporter {
             Some(Reason::Drain) if is_drained() => NodeState::Drained,
             Some(Reason::Drain) => NodeState::Draining,
             Some(_) => NodeState::Evicting,
+            None if self.state.view.has_left_drained(id) => NodeState::Drained,
             None if self.state.view.nodes[&id].membership == Membership::Evicted => {
                 NodeState::Evicted
             }

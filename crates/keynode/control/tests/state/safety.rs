@@ -199,6 +199,8 @@ fn a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding() {
     assert_eq!(world.info(11).state, NodeState::Drained);
     world.kill(11);
     assert_eq!(world.state.view.nodes[&NodeId(11)].membership, Membership::Evicted);
+    assert_eq!(world.info(11).state, NodeState::Drained);
+    assert_eq!(world.state.audit.unrecorded().last().unwrap().action, "drained");
     world.reprotect();
     world.prove();
     assert_eq!(world.state.evidence.destructions()[&1].evicted, []);

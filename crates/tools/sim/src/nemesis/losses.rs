@@ -109,7 +109,7 @@ impl<'a> Losses<'a> {
                 let is_settled = info.settled
                     && !hidden.iter().any(|node| node.id == info.id)
                     && (voters_are_up || !node.is_key_node());
-                let is_safe = is_settled || info.state == NodeState::Evicted;
+                let is_safe = is_settled || info.has_left();
                 if is_safe && cluster.losses.lock().remove(&node.id) {
                     cluster.trace.note("settled", node.id);
                     cluster.rolled_back.lock().take_if(|id| *id == node.id);

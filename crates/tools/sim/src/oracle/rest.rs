@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyfall_proto::operator::{ListNodes, NodeState};
+use keyfall_proto::operator::ListNodes;
 use keyfall_proto::view::{ClusterView, Membership};
 use keyfall_store::SegmentKey;
 use keyfall_types::NodeId;
@@ -110,8 +110,7 @@ fn unfinished_work(cluster: &Cluster) -> Option<String> {
 async fn unsettled_node(cluster: &Cluster) -> Option<String> {
     match operator::ask(cluster, ListNodes).await {
         Ok(nodes) => {
-            let unsettled =
-                nodes.into_iter().find(|node| node.state != NodeState::Evicted && !node.settled)?;
+            let unsettled = nodes.into_iter().find(|node| !node.has_left() && !node.settled)?;
             Some(format!("{} is not settled: {:?}", unsettled.name, unsettled.blockers))
         }
         Err(error) => Some(error.to_string()),

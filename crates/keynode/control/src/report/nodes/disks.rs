@@ -48,8 +48,9 @@ impl Reporter {
 
     fn sum_of(&self, disks: Vec<NodeInfo>) -> NodeInfo {
         let state = STATES.into_iter().find(|state| disks.iter().any(|it| it.state == *state));
-        let counted =
-            || disks.iter().filter(|it| it.state != NodeState::Evicted || state.is_none());
+        let has_left = |disk: &NodeInfo| self.state.view.is_evicted(disk.id);
+        let have_all_left = disks.iter().all(has_left);
+        let counted = || disks.iter().filter(|it| !has_left(it) || have_all_left);
         let mut blockers = Vec::new();
         for blocker in counted().flat_map(|it| &it.blockers) {
             blockers.extend((!blockers.contains(blocker)).then(|| blocker.clone()));

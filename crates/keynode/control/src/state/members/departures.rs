@@ -414,7 +414,14 @@ impl Members {
         self.note_rights(cx, recovery, id);
         cx.view.nodes[&id].membership = Membership::Evicted;
         self.publish_exit(cx, id);
-        cx.audit(actor, "evicted", About::Cluster, cx.view.nodes[&id].name.clone());
+        let ends_drain = cx.view.format >= FormatVersion::V8 && cx.view.condition(id).was_drained;
+        let (actor, action) = match (ends_drain, unerased_since) {
+            (true, None) => (actor, "drained"),
+            // The operator ordered a drain, and no eviction.
+            (true, Some(_)) => (CLUSTER_ACTOR, "evicted"),
+            (false, _) => (actor, "evicted"),
+        };
+        cx.audit(actor, action, About::Cluster, cx.view.nodes[&id].name.clone());
     }
 
     /// The evicted node has no disk for certificates to list, and no catalog to get a sealing key for.
