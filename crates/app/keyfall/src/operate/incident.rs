@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use keyfall_admin::bodies::{Done, ErrorCode, NewIncident, WaiveSteps};
 use keyfall_proto::operator::{IncidentReport, StepState, StolenKind};
 use keyfall_proto::view::TheftStep;
@@ -168,7 +168,16 @@ async fn open(api: &Api, args: OpenArgs, session: &Session) -> Result<()> {
         crate::setup::attestation::attest_departure(session).await;
     }
     report(&incident, session.out)?;
-    api.check_lasting()
+    api.check_lasting()?;
+    if let Some(time) =
+        leaked_at.filter(|time| incident.leaked_at.is_none_or(|known| *time < known))
+    {
+        bail!(
+            "the theft is contained, but incident {number} was open already, and did not take this --leaked-at. \
+             For lists of what was read since then, run `keyfall reprotect --all --again --leaked-at {time}`"
+        );
+    }
+    Ok(())
 }
 
 fn report(incident: &IncidentReport, out: Output) -> Result<()> {

@@ -126,6 +126,12 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
     let bundle = Trust::load(&cluster.trust_path())?.to_pem() + &authority.trust().to_pem();
     Trust::from_pem(&bundle)?.save(&cluster.trust_path())?;
     authority.save(&cluster.authority_path())?;
+    if cluster.has_s3_authority()? {
+        eprintln!(
+            "This ends no S3 certificate. If a storage node's files may have leaked, run `keyfall pki \
+             new-s3-ca` BEFORE `keyfall pki renew`, unless you have just done so."
+        );
+    }
     refresh_all(cluster, None)
 }
 
@@ -138,7 +144,8 @@ fn new_s3_ca(at: &DirArg, out: Output) -> Result<()> {
     cluster.make_s3_authority()?;
     out.report(&serde_json::json!({ "ca": cluster.path().join("s3-ca.pem") }), || {
         "Made a new s3-ca.pem. Have S3 clients trust it beside the old one, and then run `keyfall pki \
-         renew`. Once every node has its files, have them drop the old one."
+         renew`. Once every node has its files, have them drop the old one. After a leak, first run \
+         `keyfall pki new-ca` unless you have just done so, since ca.pem vouches for the old one."
     })
 }
 

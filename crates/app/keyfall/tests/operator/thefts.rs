@@ -36,6 +36,8 @@ async fn a_stolen_key_node_is_answered_in_full_but_for_the_names() {
         assert!(opened["number"] == 1 && opened["closed"] == false, "{opened}");
         assert_eq!(cluster.key_states("acme").len(), 2);
     }
+    let too_late = cluster.try_run("incident open --key-node key-3 --leaked-at 1h --yes");
+    assert_says(too_late, 1, &["did not take this --leaked-at"]);
     await_done(&cluster, "tenant-keys");
     assert_says(cluster.try_run("certificate show acme"), 0, &["INC-7", "STOLEN: incident 1"]);
     assert_eq!(cluster.json_lines("exposure acme").len(), OBJECTS);

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Act;
 use crate::audit::CLUSTER_ACTOR;
+use crate::operator::Incident;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stolen {
@@ -82,6 +83,9 @@ pub struct Theft {
     outlasts_waivers: bool,
     #[serde(default, with = "keyfall_types::since_v8")]
     counts_data_keys: bool,
+    /// The reason and the time of the theft, if later reports have added to the first.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    amended: Option<Incident>,
 }
 
 fn token_mark(entry: &str) -> String {
@@ -112,6 +116,7 @@ impl Theft {
             has_returned,
             outlasts_waivers,
             counts_data_keys,
+            amended: None,
         }
     }
 
@@ -141,6 +146,23 @@ impl Theft {
 
     pub fn opened(&self) -> &Act {
         &self.opened
+    }
+
+    pub fn cause(&self) -> Incident {
+        self.amended.as_ref().or(self.opened.incident.as_deref()).cloned().unwrap_or_default()
+    }
+
+    /// Takes the earlier time from a later report, and its reason if there was none.
+    pub fn amend(&mut self, later: &Incident) {
+        let known = self.cause();
+        let is_earlier =
+            later.leaked_at.is_some_and(|time| known.leaked_at.is_none_or(|it| time < it));
+        let dated = if is_earlier { later } else { &known };
+        let reason = known.reason.clone().or_else(|| later.reason.clone());
+        let cause = Incident { reason, ..dated.clone() };
+        if cause != known {
+            self.amended = Some(cause);
+        }
     }
 
     /// In the safe order. The first contains the theft, and no secret is replaced before it has ended.
@@ -284,6 +306,7 @@ impl Theft {
             }
             self.containment = self.containment.max(other.containment);
             self.ca = self.ca.max(other.ca);
+            other.amended.inspect(|cause| self.amend(cause));
             self.has_returned |= other.has_returned;
             self.tokens.extend(other.tokens);
         }

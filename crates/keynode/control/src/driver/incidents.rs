@@ -20,7 +20,7 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(10);
 
 /// The cluster's own, since the token that opened the incident may be removed in its course.
 fn order_for(number: u64, theft: &Theft) -> Order {
-    let cause = theft.opened().incident.as_deref().cloned().unwrap_or_default();
+    let cause = theft.cause();
     let given = cause.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
     let reason = Some(format!("incident {number}, opened by {}{given}", theft.opened().actor));
     Order { incident: Some(Arc::new(Incident { reason, ..cause })), ..Order::by(CLUSTER_ACTOR) }

@@ -138,7 +138,7 @@ impl Reporter {
             let (ended_at, ended_by) = end.map(|end| (end.act.time, end.act.actor.clone())).unzip();
             StepReport { name: step, state, advice, ended_at, ended_by }
         };
-        let (opened, cause) = (theft.opened(), theft.opened().incident.as_deref());
+        let (opened, cause) = (theft.opened(), theft.cause());
         let is_fenced =
             |id: &TenantId| self.state.jobs.get(id).is_none_or(|job| job.fenced_at.is_some());
         IncidentReport {
@@ -151,8 +151,8 @@ impl Reporter {
             name: self.state.view.name_of_stolen(theft.stolen()).into(),
             opened_at: opened.time,
             opened_by: opened.actor.clone(),
-            reason: cause.and_then(|it| it.reason.clone()),
-            leaked_at: cause.and_then(|it| it.leaked_at),
+            reason: cause.reason,
+            leaked_at: cause.leaked_at,
             contained: theft.is_contained()
                 && (!theft.awaits(TheftStep::TenantKeys)
                     || self.state.keys.tenants_to_reprotect(&self.state.view, theft).is_empty()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyfall_proto::control::ControlResult;
-use keyfall_proto::operator::Order;
+use keyfall_proto::operator::{Incident, Order};
 use keyfall_proto::view::{Act, ClusterView, Stolen, Theft, TheftStep};
 use keyfall_types::{FormatVersion, NodeId};
 
@@ -97,12 +97,32 @@ pub(super) fn is_word_void(view: &ClusterView, disk: NodeId) -> bool {
     view.format >= FormatVersion::V8 && view.is_with_thief(disk)
 }
 
-/// Whether a report of this theft adds nothing to an open incident. After a waiver of the first step
-/// the stolen thing has gone on getting secrets, which that incident does not replace.
-pub(super) fn is_answered(view: &ClusterView, stolen: &Stolen) -> bool {
-    view.open_thefts().any(|(_, it)| {
+/// The open incident that answers a report of this theft. After a waiver of the first step the stolen
+/// thing has gone on getting secrets, which that incident does not replace.
+pub(super) fn answer_to(view: &ClusterView, stolen: &Stolen) -> Option<u64> {
+    let answers = |it: &Theft| {
         it.stolen() == stolen && !(it.is_left_uncontained() && view.format >= FormatVersion::V8)
-    })
+    };
+    view.open_thefts().find(|(_, it)| answers(it)).map(|(number, _)| number)
+}
+
+/// Takes the reason and the time from a further report of the same theft.
+pub(super) fn amend_incident(cx: &mut Context, order: &Order, number: u64) {
+    let theft = &cx.view.thefts[&number];
+    let is_news = |it: &&Incident| {
+        let known = theft.cause();
+        it.reason.is_some() && it.reason != known.reason
+            || it.leaked_at.is_some() && it.leaked_at != known.leaked_at
+    };
+    let news = order.incident.as_deref().filter(is_news);
+    let Some(mut later) = news.filter(|_| cx.view.format >= FormatVersion::V8).cloned() else {
+        return;
+    };
+    // Jobs that have begun keep their time, so the incident must not show another.
+    let have_jobs_begun = theft.is_contained() && theft.steps().contains(&TheftStep::TenantKeys);
+    cx.audit(&order.actor, "repeat-incident", About::Cluster, format!("incident {number}{later}"));
+    later.leaked_at.take_if(|_| have_jobs_begun);
+    theft_mut(cx.view, number).amend(&later);
 }
 
 /// Call this whenever a theft of format 7 may have come into the view.

@@ -8,8 +8,8 @@ use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, NodeLoad, TrustedCas};
 use keyfall_proto::lease::Register;
 use keyfall_proto::operator::{
-    Administer, Administration, BackupStep, NodeChange, Order, RecordBackup, StepState, StepWaiver,
-    Tenants, Webhook, WebhookChange, WebhookSecret,
+    Administer, Administration, BackupStep, Incident, NodeChange, Order, RecordBackup, StepState,
+    StepWaiver, Tenants, Webhook, WebhookChange, WebhookSecret,
 };
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::KeyState::{Active, Destroyed, Revoked};
@@ -510,4 +510,34 @@ fn a_withdrawn_join_token_makes_no_host_a_member() {
         assert!(world.state.view.is_evicted(id));
         assert!(outstanding_after_a_job(&mut world).is_empty());
     }
+}
+
+#[test]
+fn a_further_report_dates_the_theft_earlier_until_its_jobs_begin() {
+    let mut world = with_stolen_key_node();
+    let report = |world: &mut World, time| {
+        let (reason, leaked_at) = (Some(format!("since {time}")), Some(Timestamp(time)));
+        let incident = Some(Incident { reason, leaked_at, cluster_behind: None }.into());
+        let change = Administration::OpenIncident(theft(world).stolen().clone());
+        world
+            .apply(Command::Administer(Administer { order: Order { incident, ..order() }, change }))
+            .unwrap();
+        assert!(
+            world
+                .state
+                .audit
+                .unrecorded()
+                .last()
+                .unwrap()
+                .detail
+                .contains(&format!("since {time}"))
+        );
+        world.reporter().incidents().remove(0).leaked_at.unwrap().0
+    };
+    let mut first = theft(&world);
+    assert_eq!([20, 30, 10].map(|time| report(&mut world, time)), [20, 20, 10]);
+    assert!(first.merge(&theft(&world)) && first.cause() == theft(&world).cause());
+    shut_out(&mut world);
+    try_to_finish(&mut world);
+    assert_eq!(report(&mut world, 5), 10);
 }

@@ -39,7 +39,9 @@ impl State {
     }
 
     pub(super) fn open_incident(&mut self, order: &Order, stolen: Stolen) -> ControlResult<()> {
-        if !incidents::is_answered(&self.view, &stolen) {
+        if let Some(number) = incidents::answer_to(&self.view, &stolen) {
+            incidents::amend_incident(cx!(self), order, number);
+        } else {
             incidents::add_incident(
                 cx!(self),
                 order,
