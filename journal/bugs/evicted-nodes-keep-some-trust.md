@@ -39,3 +39,14 @@ Three remedies for that were thought through, and none was built.
 The second was then tried: control sent no view to a node that had reported the erasure of its catalog. The test still failed, since the node gets views until it reports, and a tenant can be made meanwhile.
 A test of evictions, which fetches the view with such a node's identity, timed out. By the code, such a node would also wait at its next start without saying why. So it was taken out again.
 The third would need a mark in the stored view and a record of each rejoining, which was too large a change before the release.
+
+**A stolen node is locked out.** The attempts above waited for the node's own report. An incident is the operator's word, so it needs none. A storage node that one names gets no start, lease, view or key, from the report on. That also holds for one of three, which cannot be evicted, and used to go on serving.
+
+- The leader and the key service judge by the view, so this needs no format.
+- A waiver of `shut-out` lets a member back, and `--share-names` a leaving node, so that either can give its last copies.
+- We considered locking a member out only while the cluster can spare it. A thief could then get back in by taking another node down.
+- We considered beginning its eviction though it has nowhere to go, so that other nodes refuse its calls too. Only closing the incident could then undo that, so the step still waits and tells the operator to cut the node off.
+
+**Cost.** A report stops a running node that the cluster may need, until an admin waives the step. A stolen node that is switched on no longer erases its disk. A node that was evicted with no incident keeps its trust, so the expected failure stays.
+
+**Tests.** `a_stolen_node_that_runs_learns_of_no_later_tenant`, `a_node_stays_stolen_after_a_waiver_and_a_tenants_own_export_says_so` and `a_stolen_storage_node_is_locked_out_unless_an_operator_needs_it`.

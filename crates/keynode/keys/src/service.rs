@@ -42,7 +42,7 @@ const TELL_EVERY: Duration = Duration::from_secs(1);
 
 const DENIED: &str = "a node that is being evicted gets no keys";
 const NOTHING_TO_OPEN: &str =
-    "a node that has erased its disk after its eviction gets no sealing key";
+    "a node that is stolen, or has erased its disk after its eviction, gets no sealing key";
 
 type Unwrapped = Vec<Result<DataKey, KeyError>>;
 
@@ -128,7 +128,8 @@ impl KeyService {
         net.handle(move |caller: Peer, NodeSealingKey { fingerprint }| {
             let (keys, (tenant, version)) = (keys.clone(), CREDENTIAL_KEY);
             async move {
-                if keys.0.member.view().condition(caller.node).has_erased_all {
+                let view = keys.0.member.view();
+                if view.condition(caller.node).has_erased_all || view.is_locked_out(caller.node) {
                     let reason = NOTHING_TO_OPEN.into();
                     keys.0.audit.count(Counted::Refusal { caller, key: None, reason }, 1);
                     return Err(KeyError::unavailable(NOTHING_TO_OPEN));
@@ -154,7 +155,8 @@ impl KeyService {
         let service = self.clone();
         net.handle(move |caller: Peer, request| {
             service.0.metrics.calls.inc();
-            let is_denied = service.0.member.view().is_denied_keys(caller.node);
+            let view = service.0.member.view();
+            let is_denied = view.is_denied_keys(caller.node) || view.is_locked_out(caller.node);
             if is_denied {
                 let reason = DENIED.into();
                 service.0.audit.count(Counted::Refusal { caller, key: None, reason }, 1);

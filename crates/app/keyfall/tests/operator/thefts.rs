@@ -15,6 +15,11 @@ fn await_done(cluster: &Cluster, name: &str) {
     eventually(name, || (step(cluster, name)["state"] == "done").then_some(()));
 }
 
+fn await_stop(cluster: &Cluster, name: &str) {
+    let has_stopped = || cluster.nodes().iter().any(|it| it.name == name && it.pid.is_none());
+    eventually("the node's stop", || has_stopped().then_some(()));
+}
+
 fn replace_ca(cluster: &Cluster) {
     for step in ["new-ca", "renew --skip-down", "drop-old-ca --skip-down"] {
         // Each step is refused until the nodes have read their files.
@@ -109,14 +114,19 @@ async fn a_disk_is_recorded_as_stolen_after_its_incident_has_closed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_stays_stolen_after_a_waiver_and_a_tenants_own_export_says_so() {
     let cluster = Cluster::up(3);
-    fill(&cluster.tenant("acme")[0]).await;
+    let s3 = cluster.tenant("acme").remove(0);
+    fill(&s3).await;
     cluster.run("tenant create globex");
     cluster.run("admin-token add dana --dir . --role viewer --tenant acme");
     let report = "incident open --storage-node storage-3 --yes";
     assert_says(cluster.try_run(report), 3, &["NOT CONTAINED"]);
+    await_stop(&cluster, "storage-3");
+    assert_says(cluster.try_run("dev start storage-3 --dir ."), 1, &["reported as stolen"]);
+    assert_filled(&s3).await;
     let waived = cluster.try_run("incident waive shut-out --reason Unplugged --yes");
     assert_says(waived, 0, &["counts as stolen until", "acme, globex"]);
     assert_says(cluster.try_run("node token storage-3 --dir ."), 1, &["reported as stolen"]);
+    cluster.dev("start storage-3");
     cluster.run("key rekey acme --yes");
 
     cluster.run("--config admin-dana.toml evidence export acme --out saved");
@@ -232,4 +242,17 @@ fn an_unused_join_token_is_withdrawn_by_an_eviction_or_an_incident() {
     assert_eq!(cluster.json("incident open --key-node key-9 --yes")["contained"], true);
     assert_says(cluster.try_run("node token key-9 --dir ."), 1, &["reported as stolen"]);
     audited(&cluster, "admin", "withdraw-node");
+}
+
+#[test]
+fn a_stolen_node_that_runs_learns_of_no_later_tenant() {
+    let cluster = Cluster::up(4);
+    cluster.wait_until_settled();
+    cluster.run("incident open --storage-node storage-4 --yes");
+    cluster.run("tenant create made-after-the-theft");
+    await_stop(&cluster, "storage-4");
+    assert_says(cluster.try_run("dev start storage-4 --dir ."), 1, &["reported as stolen"]);
+    let files = cluster.files_with(&[b"made-after-the-theft".to_vec()]);
+    let is_on = |name| files.iter().any(|path| path.iter().any(|part| part == name));
+    assert!(is_on("storage-1") && !is_on("storage-4"), "{files:?}");
 }

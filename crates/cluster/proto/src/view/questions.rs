@@ -130,6 +130,22 @@ impl ClusterView {
         self.thefts.values().any(|it| it.missing_node() == Some(disk.node().first_disk()))
     }
 
+    /// Whether this storage node gets no start, lease, view or key: a thief has it, or its join token
+    /// was withdrawn. A waiver of `shut-out` lets a member serve, and an operator who shares names
+    /// with a leaving node lets it hand its copies over.
+    pub fn is_locked_out(&self, disk: NodeId) -> bool {
+        let id = disk.node().first_disk();
+        let locks = |theft: &Theft| {
+            theft.missing_node() == Some(id)
+                && (!theft.is_left_uncontained() || self.is_denied_keys(id))
+        };
+        let is_withdrawn = self.condition(id).has_erased_all && self.is_present_start(id, Start(0));
+        is_withdrawn
+            || self.thefts.values().any(|it| locks(it))
+                && self.is_storage(id)
+                && !self.disks_of(id.node()).any(|disk| self.condition(disk).gets_names)
+    }
+
     /// Whether the disk left at the end of its drain, with no copies. A thief's word does not show that.
     pub fn has_left_drained(&self, disk: NodeId) -> bool {
         let condition = self.condition(disk);

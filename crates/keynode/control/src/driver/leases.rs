@@ -41,6 +41,7 @@ fn lease_end(state: &State, renewals: &Renewals, node: NodeId) -> Instant {
 pub(super) fn may_see_view(state: &State, node: NodeId) -> bool {
     state.view.nodes.contains_key(&node)
         && !state.view.is_former_key_node(node)
+        && !state.view.is_locked_out(node)
         && !state.has_outlived_its_control(node)
 }
 
@@ -95,6 +96,11 @@ impl Service {
             let why =
                 format!("a {:?} certificate cannot start a {:?} node", peer.role, request.kind);
             return Err(ControlError::Invalid(why));
+        }
+        if self.read().await?.view.is_locked_out(peer.node) {
+            let why = "this node is reported as stolen, or its join token was withdrawn; see \
+                       `keyfall incident show` and `keyfall node resume`";
+            return Err(ControlError::Invalid(why.into()));
         }
         let reads = request.reads;
         self.replica.with(|state| state.view.check_release(reads))?;
@@ -160,6 +166,9 @@ impl Service {
         self.check_leader().await?;
         // A migration raises the format without asking a node that was left running on an old release.
         if self.replica.with(|state| state.view.check_release(request.reads)).is_err() {
+            return Ok(Grant::Superseded);
+        }
+        if self.replica.with(|state| state.view.is_locked_out(node)) {
             return Ok(Grant::Superseded);
         }
         self.note_stored_view(node, request.renewal.stored_view);

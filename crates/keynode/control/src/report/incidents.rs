@@ -59,7 +59,7 @@ fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
 fn risk_of(step: TheftStep) -> &'static str {
     match step {
         TheftStep::ShutOut => {
-            "Until it is evicted, the node goes on serving, and gets the new keys and secrets too. It \
+            "Until it is evicted, the node may serve, and gets the new keys and secrets too. It \
              counts as stolen until `keyfall node resume` says that no thief has it: its word proves \
              nothing, and the cluster's folder issues it no certificate. If a thief may have had it \
              since this waiver, report it again, which opens a new incident."
@@ -267,9 +267,16 @@ impl Reporter {
         let causes = String::from_iter(
             blockers.iter().flatten().map(|it| format!(" [{}] {}", it.kind, it.advice)),
         );
+        let lock = match theft.stolen() {
+            Stolen::StorageNode(_) => {
+                " It gets no lease and no key, but other nodes still take its calls. If you need its \
+                 copies, waive this step and start it."
+            }
+            _ => "",
+        };
         let advice = format!(
             "The cluster cannot do without {name} yet, and evicts it as soon as it can. Cut it off from the \
-             network meanwhile. `{abandon} --dry-run` says what giving it up would lose.{causes}"
+             network meanwhile.{lock} `{abandon} --dry-run` says what giving it up would lose.{causes}"
         );
         (StepState::Waiting, advice)
     }

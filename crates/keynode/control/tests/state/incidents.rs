@@ -541,3 +541,21 @@ fn a_further_report_dates_the_theft_earlier_until_its_jobs_begin() {
     try_to_finish(&mut world);
     assert_eq!(report(&mut world, 5), 10);
 }
+
+#[test]
+fn a_stolen_storage_node_is_locked_out_unless_an_operator_needs_it() {
+    let mut world = World::new(5);
+    let is_locked_out = |world: &World| world.state.view.is_locked_out(NodeId(11));
+    administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(11))));
+    assert!(is_locked_out(&world) && !world.state.view.is_locked_out(NodeId(12)));
+    waive(&mut world, &[TheftStep::ShutOut]);
+    assert!(!is_locked_out(&world));
+    for (change, locks) in [(NodeChange::Evict, true), (NodeChange::EvictSharingNames, false)] {
+        world.change_node(11, change).unwrap();
+        assert_eq!(is_locked_out(&world), locks);
+    }
+    world.finish_departures();
+    assert!(is_locked_out(&world));
+    world.change_node(11, NodeChange::Resume).unwrap();
+    assert!(!is_locked_out(&world));
+}
