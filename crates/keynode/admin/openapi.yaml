@@ -771,7 +771,7 @@ paths:
   /v1/backup:
     post:
       summary: Control's state, for `keyfall backup create`. It holds no key and no secret
-      requestBody: { content: { application/json: { schema: { type: [object, "null"], properties: { place: { type: string, description: "NODE:FOLDER, to register the backup" } } } } } }
+      requestBody: { content: { application/json: { schema: { type: [object, "null"], properties: { place: { type: string, description: "NODE:FOLDER, to register the backup" }, key: { type: string, description: The fingerprint of its backup key } } } } } }
       responses:
         "200": { description: The state, content: { application/json: { schema: { type: object, properties: { control: { type: string, contentEncoding: base64 }, registered: { type: boolean } } } } } }
         default: { $ref: "#/components/responses/Error" }

@@ -108,6 +108,13 @@ impl KeyVersion {
 impl Fingerprint {
     /// Of a key that a restored control knows only by its number.
     pub const UNKNOWN: Self = Self([0xff; 16]);
+    /// It begins the fingerprint of every backup key that a release of format 8 makes.
+    pub const MARK: [u8; 2] = [0xba, 0xc8];
+
+    /// A backup key without the mark is an older one, which may be in use unknown to control.
+    pub fn is_marked(self) -> bool {
+        self.0.starts_with(&Self::MARK)
+    }
 }
 
 impl Incarnation {

@@ -20,5 +20,6 @@ pub use shards::{
 };
 pub use shares::{SharedRead, combine_shares};
 pub use wrap::{
-    RootKey, SealedKey, TenantKey, derive_secret, fingerprint, node_sealing_key, random_material,
+    RootKey, SealedKey, TenantKey, derive_secret, fingerprint, node_sealing_key, random_backup_key,
+    random_material,
 };

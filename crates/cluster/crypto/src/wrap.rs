@@ -39,8 +39,19 @@ pub fn random_material() -> KeyMaterial {
     material
 }
 
+/// Draws until the fingerprint [is marked](Fingerprint::is_marked), which leaves 240 random bits.
+pub fn random_backup_key() -> KeyMaterial {
+    let mut drawn = std::iter::repeat_with(random_material);
+    traceless(|| drawn.find(|it| fingerprint_on_stack(it).is_marked()))
+        .expect("the draws never end")
+}
+
 pub fn fingerprint(material: &KeyMaterial) -> Fingerprint {
-    let hash = traceless(|| blake3::derive_key("keyfall 2027-01 key fingerprint", &*material.0));
+    traceless(|| fingerprint_on_stack(material))
+}
+
+fn fingerprint_on_stack(material: &KeyMaterial) -> Fingerprint {
+    let hash = blake3::derive_key("keyfall 2027-01 key fingerprint", &*material.0);
     Fingerprint(*hash.first_chunk().expect("a hash is longer than a fingerprint"))
 }
 

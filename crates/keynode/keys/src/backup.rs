@@ -12,6 +12,7 @@ use std::sync::Arc;
 use keyfall_crypto::PublicKey;
 use keyfall_disk::RealDisk;
 use keyfall_proto::keys::KeyMaterial;
+use keyfall_types::Fingerprint;
 
 use crate::files::{Contents, FOLDER, KeyFiles, Reading, RootId, SealedFile};
 use crate::kms::Kms;
@@ -48,6 +49,40 @@ pub enum BackupKey<'a> {
 type Seal = Box<dyn Fn(KeyName, &KeyMaterial) -> SealedFile + Send + Sync>;
 
 impl BackupKey<'_> {
+    /// Refuses a key that the backup in `dir` is not under. Makes the file's key if the folder has no
+    /// keys yet, and changes nothing else.
+    pub async fn fingerprint_for(self, dir: &Path) -> io::Result<Fingerprint> {
+        let listed = match dir.join(FOLDER).try_exists()? {
+            true => KeyFiles::open(Arc::new(RealDisk::read_only(dir)?)).await?.list().await?,
+            false => Vec::new(),
+        };
+        let is_under =
+            |key: Fingerprint| listed.is_empty() || listed.iter().any(|it| it.root == key.into());
+        match self {
+            Self::File(sealing_key) => {
+                let backup = KeyPlace { dir, sealing_key, kms: None };
+                let file = RootKeyFile::of_backup(sealing_key)?;
+                if listed.is_empty() {
+                    file.create()?;
+                }
+                let roots = match file.load() {
+                    Err(e) if e.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
+                    loaded => loaded?,
+                };
+                roots.as_backup_key()?;
+                match roots.all().iter().any(|it| is_under(it.fingerprint())) {
+                    true => Ok(roots.current().fingerprint()),
+                    false => Err(backup.wrong_key()),
+                }
+            }
+            Self::Public(public, _) if is_under(public.fingerprint) => Ok(public.fingerprint),
+            Self::Public(..) => Err(io::Error::other(format!(
+                "{} is under another backup key; give that one's public key, or another folder",
+                dir.display()
+            ))),
+        }
+    }
+
     /// Returns the keys that the backup has, and the means to add more.
     async fn open(
         self,
@@ -55,24 +90,16 @@ impl BackupKey<'_> {
         dir: &Path,
         of_node: Option<&RootKeys>,
     ) -> io::Result<(BTreeSet<KeyName>, Seal)> {
-        let listed = files.list().await?;
+        self.fingerprint_for(dir).await?;
         match self {
             Self::File(sealing_key) => {
                 let backup = KeyPlace { dir, sealing_key, kms: None };
-                let file = backup.key_file()?;
-                if listed.is_empty() {
-                    file.create_for_backup()?;
-                }
-                let roots = match file.load() {
-                    Err(e) if e.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
-                    loaded => Arc::new(loaded?),
-                };
+                let roots = Arc::new(RootKeyFile::of_backup(sealing_key)?.load()?);
                 if of_node.is_some_and(|it| it.has(roots.current().fingerprint())) {
                     let why = "that is the node's root key, which a rotation replaces; keep the \
                                backup key apart";
                     return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
                 }
-                roots.as_backup_key()?;
                 let keys =
                     backup.check_opened(read(files, roots.clone(), Reading::Synced).await?)?;
                 let seal = move |name, key: &_| SealedFile::under(roots.current(), name, key);
@@ -80,14 +107,8 @@ impl BackupKey<'_> {
             }
             Self::Public(public, checked) => {
                 let root = public.fingerprint.into();
-                if !listed.is_empty() && listed.iter().all(|file| file.root != root) {
-                    return Err(io::Error::other(format!(
-                        "{} is under another backup key; give that one's public key, or another folder",
-                        dir.display()
-                    )));
-                }
                 let seal = move |name, key: &_| SealedFile::under_public(&public, name, key);
-                let ours = listed.into_iter().filter(|file| file.root == root);
+                let ours = files.list().await?.into_iter().filter(|file| file.root == root);
                 let (checked, rest): (Vec<_>, _) = ours.partition(|it| checked.contains(&it.key));
                 let mut keys = files.sound_keys(rest).await?;
                 keys.extend(checked.iter().map(|file| file.key));
@@ -115,9 +136,9 @@ impl KeyPlace<'_> {
     }
 
     /// Changes nothing, so its node may be running.
-    async fn read(self) -> io::Result<(Keys, Arc<RootKeys>)> {
+    async fn read(self, key_file: RootKeyFile) -> io::Result<(Keys, Arc<RootKeys>)> {
         let files = KeyFiles::open(Arc::new(RealDisk::read_only(self.dir)?)).await?;
-        let roots = Arc::new(self.key_file()?.open().await?);
+        let roots = Arc::new(key_file.open().await?);
         let read = read(&files, roots.clone(), Reading::Cached).await;
         let dir = self.dir.join(FOLDER);
         let explain = |e: io::Error| io::Error::new(e.kind(), format!("{}: {e}", dir.display()));
@@ -139,7 +160,7 @@ impl KeyPlace<'_> {
 
 /// Only adds files, and returns the live keys that neither the node nor the backup has.
 ///
-/// Makes the backup key only for a folder that has no keys yet. One is refused if the node lacks a key
+/// A folder is refused if the node lacks a key
 /// of it that control `may_have_forgotten`, since it may be all that is left of that key.
 pub async fn back_up_keys(
     node: KeySource<'_>,
@@ -149,7 +170,9 @@ pub async fn back_up_keys(
     may_have_forgotten: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Vec<KeyName>> {
     let (read, roots) = match node {
-        KeySource::Files(place) => place.read().await.map(|(keys, roots)| (keys, Some(roots)))?,
+        KeySource::Files(place) => {
+            place.read(place.key_file()?).await.map(|(keys, roots)| (keys, Some(roots)))?
+        }
         KeySource::Ring(_) => (Keys::new(), None),
     };
     let files = KeyFiles::open(Arc::new(RealDisk::new(dir)?)).await?;
@@ -210,7 +233,7 @@ pub async fn restore_keys(
     committed: Vec<KeyName>,
     is_destroyed: impl Fn(&KeyName) -> bool,
 ) -> io::Result<Restored> {
-    let (theirs, _) = backup.read().await?;
+    let (theirs, _) = backup.read(RootKeyFile::of_backup(backup.sealing_key)?).await?;
     let root_key = node.key_file()?;
     root_key.create()?;
     let roots = Arc::new(root_key.open().await?.match_kms().await?);

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use keyfall_crypto::{PublicKey, RootKey, fingerprint, random_material};
+use keyfall_crypto::{PublicKey, RootKey, fingerprint, random_backup_key, random_material};
 use keyfall_disk::{Access, Disk, File, Queue, RealDisk};
 use keyfall_proto::control::KmsUse;
 use keyfall_proto::keys::KeyMaterial;
@@ -16,10 +16,10 @@ use zeroize::Zeroizing;
 use crate::files::{erase_file, write_zeroes};
 use crate::kms::Kms;
 
-const PLAIN_PREFIX: &str = "keyfall-root-key-1 ";
+const PLAIN_PREFIX: &str = "keyfall-root-key-1";
 /// A rotation erases a root key, so a backup key must not look like one.
-const BACKUP_PREFIX: &str = "keyfall-backup-key-1 ";
-const WRAPPED_PREFIX: &str = "keyfall-wrapped-root-key-1 ";
+const BACKUP_PREFIX: &str = "keyfall-backup-key-1";
+const WRAPPED_PREFIX: &str = "keyfall-wrapped-root-key-1";
 
 #[derive(Clone)]
 enum Line {
@@ -29,34 +29,36 @@ enum Line {
 }
 
 impl Line {
+    /// Takes any white space between the words, since a key may have been typed in again.
     fn parse(text: &str) -> Option<Self> {
-        if let Some(rest) = text.strip_prefix(WRAPPED_PREFIX) {
-            let (fingerprint, wrapped) = rest.split_once(' ')?;
-            return Some(Self::Wrapped(fingerprint.parse().ok()?, hex::decode(wrapped).ok()?));
-        }
-        let key_after = |prefix| {
+        let key = |digits: &str| {
             let mut material = KeyMaterial::default();
-            hex::decode_to_slice(text.strip_prefix(prefix)?, &mut *material.0).ok()?;
-            Some(material)
+            hex::decode_to_slice(digits, &mut *material.0).ok().map(|()| material)
         };
-        key_after(PLAIN_PREFIX)
-            .map(Self::Plain)
-            .or_else(|| key_after(BACKUP_PREFIX).map(Self::Backup))
+        match Vec::from_iter(text.split_whitespace())[..] {
+            [PLAIN_PREFIX, digits] => key(digits).map(Self::Plain),
+            [BACKUP_PREFIX, digits] => key(digits).map(Self::Backup),
+            [WRAPPED_PREFIX, fingerprint, wrapped] => {
+                Some(Self::Wrapped(fingerprint.parse().ok()?, hex::decode(wrapped).ok()?))
+            }
+            _ => None,
+        }
     }
 
     fn text(&self) -> Zeroizing<String> {
         let plain = |prefix: &str, key: &KeyMaterial| {
-            [prefix, &Zeroizing::new(hex::encode(&key.0[..])), "\n"].concat()
+            [prefix, " ", &Zeroizing::new(hex::encode(&key.0[..])), "\n"].concat()
         };
         Zeroizing::new(match self {
             Self::Plain(key) => plain(PLAIN_PREFIX, key),
             Self::Backup(key) => plain(BACKUP_PREFIX, key),
-            Self::Wrapped(key, bytes) => format!("{WRAPPED_PREFIX}{key} {}\n", hex::encode(bytes)),
+            Self::Wrapped(key, bytes) => format!("{WRAPPED_PREFIX} {key} {}\n", hex::encode(bytes)),
         })
     }
 }
 
 /// A key under which tenants' keys are stored.
+#[derive(Clone, Copy)]
 pub enum OuterKey {
     /// Early releases wrote backup keys in this form too.
     Root,
@@ -64,8 +66,32 @@ pub enum OuterKey {
 }
 
 impl OuterKey {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Root => "root key",
+            Self::Backup => "backup key",
+        }
+    }
+
+    /// Never quotes the line, which may hold most of a key.
+    fn not_in(self, what: &str) -> io::Error {
+        let (name, prefix) = match self {
+            Self::Root => (self.name(), PLAIN_PREFIX),
+            Self::Backup => (self.name(), BACKUP_PREFIX),
+        };
+        io::Error::other(format!(
+            "{what} is not a Keyfall {name}, which is one line of `{prefix}`, a space and 64 \
+             hexadecimal digits"
+        ))
+    }
+
+    fn explain(self, path: &Path, verb: &str, error: io::Error) -> io::Error {
+        let text = format!("cannot {verb} the {} file {}: {error}", self.name(), path.display());
+        io::Error::new(error.kind(), text)
+    }
+
     pub fn in_text(text: &str) -> Option<Self> {
-        match text.lines().map(str::trim).find_map(Line::parse)? {
+        match text.lines().find_map(Line::parse)? {
             Line::Plain(_) | Line::Wrapped(..) => Some(Self::Root),
             Line::Backup(_) => Some(Self::Backup),
         }
@@ -86,8 +112,8 @@ pub fn create_root_key(path: &Path) -> io::Result<()> {
 
 /// Makes the backup key first, unless the file exists.
 pub fn public_backup_key(path: &Path) -> io::Result<PublicKey> {
-    let file = RootKeyFile::at(path)?;
-    file.create_for_backup()?;
+    let file = RootKeyFile::of_backup(path)?;
+    file.create()?;
     Ok(PublicKey::of(file.load()?.as_backup_key()?))
 }
 
@@ -103,6 +129,8 @@ pub struct RootKeyFile {
     kms: Option<Kms>,
     /// The node that runs on it. `None` for a command.
     user: Option<NodeId>,
+    /// What the caller takes it for.
+    kind: OuterKey,
 }
 
 impl RootKeyFile {
@@ -112,6 +140,7 @@ impl RootKeyFile {
             writer: disk,
             name: name.into(),
             given: None,
+            kind: OuterKey::Root,
             kms: None,
             user: None,
         }
@@ -119,20 +148,30 @@ impl RootKeyFile {
 
     /// Follows links, so that a new key replaces the old one on its own volume.
     pub fn at(path: &Path) -> io::Result<Self> {
+        Self::of_kind(path, OuterKey::Root)
+    }
+
+    pub(crate) fn of_backup(path: &Path) -> io::Result<Self> {
+        Self::of_kind(path, OuterKey::Backup)
+    }
+
+    fn of_kind(path: &Path, kind: OuterKey) -> io::Result<Self> {
         let open = || {
             let target = follow_links(path)?;
-            let (dir, name) = target.parent().zip(target.file_name()).ok_or_else(not_a_key)?;
+            let (dir, name) =
+                target.parent().zip(target.file_name()).ok_or_else(|| kind.not_in("it"))?;
             let dir = dir.canonicalize()?;
             Ok(Self {
                 reader: Arc::new(RealDisk::read_only(&dir)?),
                 writer: Arc::new(RealDisk::new(&dir)?),
                 name: name.to_string_lossy().into(),
                 given: Some(std::path::absolute(path)?),
+                kind,
                 kms: None,
                 user: None,
             })
         };
-        open().map_err(|error| explain(path, "find", error))
+        open().map_err(|error| kind.explain(path, "find", error))
     }
 
     /// As [`Self::at`], but refuses a key that would be copied along with the files that it seals.
@@ -209,17 +248,10 @@ impl RootKeyFile {
 
     /// Makes a plain key, unless the file exists. A node with a KMS replaces it before any use.
     pub fn create(&self) -> io::Result<()> {
-        self.create_as(Line::Plain)
-    }
-
-    pub(crate) fn create_for_backup(&self) -> io::Result<()> {
-        self.create_as(Line::Backup)
-    }
-
-    fn create_as(&self, line: fn(KeyMaterial) -> Line) -> io::Result<()> {
-        match self.read_text()? {
-            Some(_) => Ok(()),
-            None => self.save([&line(random_material())]),
+        match (self.read_text()?, self.kind) {
+            (Some(_), _) => Ok(()),
+            (None, OuterKey::Root) => self.save([&Line::Plain(random_material())]),
+            (None, OuterKey::Backup) => self.save([&Line::Backup(random_backup_key())]),
         }
     }
 
@@ -281,11 +313,15 @@ impl RootKeyFile {
         let missing = || self.explain("read", io::ErrorKind::NotFound.into());
         let bytes = self.read_text()?.ok_or_else(missing)?;
         let text = keyfall_disk::decode_text(&bytes).map_err(|cause| self.explain("use", cause))?;
-        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
-        match lines.map(Line::parse).collect::<Option<Vec<_>>>() {
-            Some(lines) if !lines.is_empty() => self.sync().map(|()| lines),
-            _ => Err(self.explain("use", not_a_key())),
+        let not_a_key = |what: &str| self.explain("use", self.kind.not_in(what));
+        let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty());
+        let parse =
+            |(number, line)| Line::parse(line).ok_or_else(|| not_a_key(&format!("line {number}")));
+        let lines = lines.map(parse).collect::<io::Result<Vec<_>>>()?;
+        if lines.is_empty() {
+            return Err(not_a_key("an empty file"));
         }
+        self.sync().map(|()| lines)
     }
 
     /// An operator, or a process that was killed, may have left the key in the page cache alone.
@@ -409,7 +445,7 @@ impl RootKeyFile {
     }
 
     fn explain(&self, verb: &str, error: io::Error) -> io::Error {
-        explain(&self.path(), verb, error)
+        self.kind.explain(&self.path(), verb, error)
     }
 }
 
@@ -528,21 +564,34 @@ fn follow_links(path: &Path) -> io::Result<PathBuf> {
     Err(io::Error::other("its links form a loop"))
 }
 
-fn not_a_key() -> io::Error {
-    io::Error::other("it is not a Keyfall root key")
-}
-
-fn explain(path: &Path, verb: &str, error: io::Error) -> io::Error {
-    let text = format!("cannot {verb} the root key file {}: {error}", path.display());
-    io::Error::new(error.kind(), text)
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs;
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn a_backup_key_that_was_typed_in_again_is_read_or_refused_as_a_backup_key() {
+        let volume = tempfile::tempdir().unwrap();
+        let path = volume.path().join("safe");
+        let key = public_backup_key(&path).unwrap();
+        assert!(key.fingerprint.is_marked());
+        let text = fs::read_to_string(&path).unwrap();
+        let read = |text: &str| fs::write(&path, text).and_then(|()| public_backup_key(&path));
+        assert_eq!(read(&text.replace(' ', " \t ")).unwrap(), key);
+        let faulty = [
+            (format!("{text}\nshelf 2"), "line 3"),
+            (text.replace(' ', "\n"), "line 1"),
+            (text[..text.len() - 2].into(), "line 1"),
+            (String::new(), "an empty file"),
+        ];
+        for (typed, what) in faulty {
+            let said = read(&typed).unwrap_err().to_string();
+            assert!(said.contains(&format!("{what} is not a Keyfall backup key")), "{said}");
+            assert!(!said.contains("root key") && !said.contains(&text[30..60]), "{said}");
+        }
+    }
 
     #[test]
     fn an_erasure_leaves_no_draft_of_a_rotation_that_was_cut_short() {

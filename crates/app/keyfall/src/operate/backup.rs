@@ -28,7 +28,7 @@ use keyfall_node::{NodeConfig, claim_data_dir, load_identity};
 use keyfall_proto::grant::{Grant, Role};
 use keyfall_proto::operator::{BackupInfo, BackupStep};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, Timestamp};
+use keyfall_types::{Fingerprint, FormatVersion, Timestamp};
 use rustix::process::geteuid;
 use serde_json::json;
 use tokio::time::timeout;
@@ -281,14 +281,14 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     refuse_root_key(&places.backup_key, session).await?;
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
+    let (keys, key) = (KeySource::Files(keys_of(&config)), BackupKey::File(&places.backup_key));
+    let fingerprint = key.fingerprint_for(&dir).await?;
     let (backup, is_registered) = if offline {
         (keyfall_control::salvage(Arc::new(RealDisk::read_only(&data_dir)?)).await?, false)
     } else {
-        let begin = BeginBackup { place: place.clone() };
-        let answer: ControlBackup = session.api()?.post("/backup", &begin).await?;
+        let answer = begin(&place, fingerprint, session).await?;
         (Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?, answer.registered)
     };
-    let (keys, key) = (KeySource::Files(keys_of(&config)), BackupKey::File(&places.backup_key));
     if offline {
         refuse_strangers_audit(&config, &backup)?;
     }
@@ -318,6 +318,16 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
             dir.display()
         )
     })
+}
+
+async fn begin(place: &str, key: Fingerprint, session: &Session) -> Result<ControlBackup> {
+    let api = session.api()?;
+    let begin = async |key| api.post("/backup", &BeginBackup { place: place.into(), key }).await;
+    match begin(Some(key.to_string())).await {
+        // A key node of the previous release runs, and its format keeps no backup's key anyway.
+        Err(error) if error.to_string().contains("unknown field `key`") => begin(None).await,
+        answer => answer,
+    }
 }
 
 /// Format 4 left no superblock that names the owner.

@@ -177,19 +177,42 @@ fn a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed() {
 async fn a_stolen_backup_gets_no_new_key() {
     let cluster = Cluster::up(3);
     fill(&cluster.tenant("acme")[0]).await;
-    let back_up = |name: &str| {
+    let back_up = |dir: &str, key: &str, voter: &str| {
         cluster.try_run(&format!(
-            "backup create {name} --node nodes/key-1/keyfall.toml --backup-key {name}.key"
+            "backup create {dir} --node nodes/{voter}/keyfall.toml --backup-key {key}.key"
         ))
     };
-    assert_says(back_up("old"), 0, &[]);
+    assert_says(back_up("old", "old", "key-1"), 0, &[]);
     let place = cluster.json("backup list")[0]["place"].as_str().unwrap().to_owned();
+    assert_says(back_up("other", "other", "key-1"), 0, &[]);
+    assert_says(back_up("old", "other", "key-1"), 1, &["opens no key"]);
     cluster.run(&format!("incident open --backup {place} --yes"));
     assert_eq!(step(&cluster, "tenant-keys")["state"], "waiting");
-    assert_says(back_up("old"), 1, &["reported as stolen"]);
-    assert_says(back_up("new"), 0, &[]);
+    let advice = cluster.problems("backup-stale").into_iter().find(|it| it.contains(&place));
+    assert!(!advice.unwrap().contains("backup create"));
+
+    let old = cluster.dir().join("old");
+    let stolen = crate::common::volumes::contents(&old);
+    std::os::unix::fs::symlink(&old, cluster.dir().join("link")).unwrap();
+    for (dir, voter) in [("old", "key-1"), ("link", "key-1"), ("old", "key-2"), ("new", "key-1")] {
+        assert_says(back_up(dir, "old", voter), 1, &["reported as stolen"]);
+    }
+    cluster.dev("stop key-1");
+    for dir in ["old --offline", "new --offline"] {
+        assert_says(back_up(dir, "old", "key-1"), 1, &["reported as stolen"]);
+    }
+    cluster.dev("start key-1");
+    assert!(crate::common::volumes::contents(&old) == stolen);
+    assert_eq!(cluster.json("backup list").as_array().unwrap().len(), 2);
+    assert_says(back_up("other", "other", "key-2"), 0, &[]);
+    assert_says(back_up("new", "new", "key-2"), 0, &[]);
     await_done(&cluster, "tenant-keys");
     assert_eq!(cluster.key_states("acme"), ["destroyed", "active"]);
+    assert_says(
+        cluster.try_run("certificate show acme"),
+        0,
+        &[&format!("{place}, which was STOLEN")],
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

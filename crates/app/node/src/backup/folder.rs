@@ -16,6 +16,7 @@ use keyfall_member::read_disk_mark;
 use keyfall_proto::audit::{AuditProblem, ChainHead};
 use keyfall_proto::keys::CREDENTIAL_KEY;
 use keyfall_proto::operator::{BackupStep, quoted};
+use keyfall_proto::view::BackupRun;
 use keyfall_types::FormatVersion;
 use tokio::time::timeout;
 
@@ -166,13 +167,22 @@ impl Folder {
         if let Some(earlier) = &earlier {
             check_may_replace(earlier, &backup, dir)?;
         }
+        let key = backup_key.fingerprint_for(dir).await?;
+        // Every run passes here, and copies only the keys that this view has.
+        let run = BackupRun {
+            place,
+            key: Some(key),
+            is_by_voter: matches!(backup_key, BackupKey::Public(..)),
+            earlier: earlier.as_ref().map(|it| &it.0.view),
+        };
+        backup.0.view.check_backup_key(run).map_err(anyhow::Error::msg)?;
         let has_state = earlier.is_some();
         check_is_there(dir, place, earlier.as_ref(), &backup)?;
         // A folder whose audit cannot be read still takes the keys.
         let erasable = chains_in(dir).map(|held| erasable_chains(earlier.as_ref(), &backup, &held));
         // Control may have come from an older backup.
         let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
-        backup.0.note_own_backup(place, BackupStep::Begin)?;
+        backup.0.note_own_backup(place, BackupStep::Begin, key)?;
 
         let (live, destroyed) = (live_keys(&backup.0.view), destroyed(&backup));
         let may_have_forgotten = |key: &KeyName| {
@@ -210,7 +220,7 @@ impl Folder {
         backup.save(&file)?;
         let erased_keys = erase_from_backup(dir, &destroyed).await?;
         if lacking.is_empty() {
-            backup.0.note_own_backup(place, BackupStep::Finish(backup.0.view.revision))?;
+            backup.0.note_own_backup(place, BackupStep::Finish(backup.0.view.revision), key)?;
             backup.save(&file)?;
         }
         erasable

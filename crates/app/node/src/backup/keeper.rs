@@ -16,6 +16,7 @@ use keyfall_net::Net;
 use keyfall_proto::operator::{
     BackupHealth, BackupStep, Changes, CheckCurrent, KeptBackup, ListBackups, Order, RecordBackup,
 };
+use keyfall_types::Fingerprint;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,7 +75,7 @@ async fn release_backups(member: Member, name: String, has_table: bool) {
                 false => backup.automatic.then_some(BackupStep::Keep(false)),
             };
             if let Some(step) = step.filter(|_| backup.place.starts_with(&format!("{name}:"))) {
-                record(&member, &name, backup.place, step).await?;
+                record(&member, &name, backup.place, step, None).await?;
             }
         }
         anyhow::Ok(())
@@ -84,9 +85,15 @@ async fn release_backups(member: Member, name: String, has_table: bool) {
     }
 }
 
-async fn record(member: &Member, voter: &str, place: String, step: BackupStep) -> Result<()> {
+async fn record(
+    member: &Member,
+    voter: &str,
+    place: String,
+    step: BackupStep,
+    key: Option<Fingerprint>,
+) -> Result<()> {
     let order = Order::by(format!("{KEEPER_ACTOR}{voter}"));
-    Ok(member.call_control(RecordBackup { order, place, step }).await?)
+    Ok(member.call_control(RecordBackup { order, place, step, key }).await?)
 }
 
 struct Keeper {
@@ -193,10 +200,16 @@ impl Keeper {
         is_current.context("control is not ready")?;
         self.check_key_is_apart().await?;
         let (began, node, dir) = (Instant::now(), self.node.clone(), self.dir.clone());
-        let folder = self.apart(async move || lock(&node, dir)).await?;
+        let (ring, public_key) = (self.ring.clone(), self.public_key);
+        let open = async move || {
+            let folder = lock(&node, dir.clone())?;
+            // Control must not take a wrong key for this folder's.
+            BackupKey::Public(public_key, &BTreeSet::new()).fingerprint_for(&dir).await?;
+            Ok(folder)
+        };
+        let folder = self.apart(open).await?;
         self.record(BackupStep::Begin).await?;
         let state = self.member.read_control_state().await?;
-        let (ring, public_key) = (self.ring.clone(), self.public_key);
         let update = async move || {
             let (backup, key) = (Backup::decode(&state)?, BackupKey::Public(public_key, &checked));
             Ok((folder.update(backup, KeySource::Ring(&ring), key, pass).await?, folder))
@@ -225,7 +238,8 @@ impl Keeper {
     }
 
     async fn record(&self, step: BackupStep) -> Result<()> {
-        record(&self.member, &self.node.name, self.place.clone(), step).await
+        let key = Some(self.public_key.fingerprint);
+        record(&self.member, &self.node.name, self.place.clone(), step, key).await
     }
 
     /// The folder may hang, and must then hold no thread that the node needs.

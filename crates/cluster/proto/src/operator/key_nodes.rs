@@ -31,6 +31,9 @@ pub struct RecordBackup {
     /// `NODE:FOLDER`.
     pub place: String,
     pub step: BackupStep,
+    /// That of the backup key, with `Begin`.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub key: Option<Fingerprint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +69,7 @@ pub struct BackupInfo {
     pub finished_at: Option<Timestamp>,
     pub lacks_keys: bool,
     pub holds_destroyed_keys: bool,
-    /// A voter keeps it current, and is not failing at that. Sweeps then wait for a backup.
+    /// A voter keeps it current, and is not failing at that.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub automatic: bool,
     /// A voter tries to keep it current. Otherwise it is made by hand.

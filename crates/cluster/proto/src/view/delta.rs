@@ -53,7 +53,7 @@ pub struct ViewDelta {
     #[serde(default, with = "keyfall_types::since_v6")]
     credential_leads: Changes<super::Credential, std::time::Duration>,
     #[serde(default, with = "keyfall_types::since_v6")]
-    backup_places: Changes<String, ()>,
+    backup_places: Changes<String, super::BackupPlace>,
     #[serde(default, with = "keyfall_types::since_v7")]
     leaked_credential_version: Option<keyfall_types::KeyVersion>,
     #[serde(default, with = "keyfall_types::since_v7")]

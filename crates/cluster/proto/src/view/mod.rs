@@ -12,6 +12,7 @@ mod registry;
 mod rights;
 mod sources;
 mod splits;
+mod stolen_backups;
 mod successors;
 mod thefts;
 mod voters;
@@ -34,6 +35,7 @@ pub use questions::EVERY_DISK;
 pub use registry::{Act, KeyEnd, KeyHistory, Resumption};
 pub use rights::{Action, KeyTerms, Resource, Rights};
 use serde::{Deserialize, Serialize};
+pub use stolen_backups::{BackupPlace, BackupRun, StolenBackupKeys, stolen_backup_refusal};
 pub use successors::Succession;
 pub use thefts::{StepEnd, Stolen, Theft, TheftStep};
 pub use voters::FEWEST_VOTERS;
@@ -91,7 +93,7 @@ pub struct ClusterView {
     pub credential_leads: OrdMap<Credential, std::time::Duration>,
     /// Where backups are, for a control that is restored from one that does not know of the others.
     #[serde(default, with = "keyfall_types::since_v6")]
-    pub backup_places: OrdMap<String, ()>,
+    pub backup_places: OrdMap<String, BackupPlace>,
     /// The credential key may have leaked in this version and all earlier ones. It never falls.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub leaked_credential_version: Option<KeyVersion>,

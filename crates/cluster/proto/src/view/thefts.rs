@@ -74,8 +74,10 @@ pub struct Theft {
     ca: CaStage,
     /// How the hashes begin of the admin tokens that a stolen key node may have been sent.
     tokens: BTreeSet<String>,
-    /// The backups that may be under the key of a stolen one.
+    /// The backups that were known when one was reported as stolen.
     backups: BTreeSet<String>,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub backup_keys: Option<super::StolenBackupKeys>,
     /// An operator has said that the node is back.
     has_returned: bool,
     /// In format 7 a waiver also said that the thief never had what its step replaces.
@@ -111,6 +113,7 @@ impl Theft {
             ended,
             containment: None,
             ca: CaStage::Stolen,
+            backup_keys: None,
             tokens,
             backups,
             has_returned,

@@ -231,6 +231,9 @@ pub struct ControlBackup {
 #[serde(deny_unknown_fields)]
 pub struct BeginBackup {
     pub place: String,
+    /// The fingerprint of the backup key. Earlier releases refuse this field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

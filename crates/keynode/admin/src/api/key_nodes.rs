@@ -72,9 +72,10 @@ pub async fn back_up_control(caller: Caller, body: axum::body::Bytes) -> Answer<
         serde_json::from_slice::<Option<BeginBackup>>(&body)
     };
     let body = body.map_err(|cause| ApiError::new(ErrorCode::Invalid, cause))?;
-    let place = body.map(|body| body.place);
+    let (place, key) = body.map(|body| (body.place, body.key)).unzip();
+    let key = key.flatten().as_deref().map(parse_fingerprint).transpose()?;
     if let Some(place) = place.clone() {
-        let begin = RecordBackup { order: caller.order(), place, step: BackupStep::Begin };
+        let begin = RecordBackup { order: caller.order(), place, step: BackupStep::Begin, key };
         let Json(()) = caller.control(begin).await?;
     }
     let state = caller.member()?.read_control_state().await?;
@@ -94,8 +95,9 @@ pub async fn end_backup(caller: Caller, Json(body): Json<EndBackup>) -> Answer<D
         (false, false) => BackupStep::Finish,
     };
     let step = body.finished_at_revision.map_or(BackupStep::Forget, finish);
-    let Json(()) =
-        caller.control(RecordBackup { order: caller.order(), place: body.place, step }).await?;
+    let Json(()) = caller
+        .control(RecordBackup { order: caller.order(), place: body.place, step, key: None })
+        .await?;
     Ok(Json(Done {}))
 }
 

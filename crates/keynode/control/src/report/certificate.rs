@@ -74,7 +74,14 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         former_disks.chain(facts.former_disks.iter().map(|node| {
             format!("The disk that {} had before it came back with another.", name(node))
         }));
-    let backups = facts.backups.iter().map(|place| {
+    let stolen_backups = facts.stolen_backups.iter().map(|(incident, place)| {
+        format!(
+            "The backup at {place}, which was STOLEN with its key (incident {incident}): the thief \
+             may have a destroyed key from it, for good."
+        )
+    });
+    let is_stolen = |place: &&String| facts.stolen_backups.iter().any(|it| it.1 == **place);
+    let backups = facts.backups.iter().filter(|it| !is_stolen(it)).map(|place| {
         format!("The backup at {place}: it holds a destroyed key until it is brought up to date.")
     });
     let versions =
@@ -122,6 +129,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
         exposure_list: facts.list.as_ref().and_then(|list| list.parts.clone()),
         audit_heads: state.evidence.heads_of(issued).to_vec(),
         not_scanned: former_disks
+            .chain(stolen_backups)
             .chain(backups)
             .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
             .chain(state.recovery.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))

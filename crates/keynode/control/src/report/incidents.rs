@@ -29,7 +29,7 @@ fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
              backup key, report that too, with --backup. Withdraw its credentials for any KMS."
         }
         TheftStep::BackupKey => {
-            "No voter keeps a backup that may be under the stolen key. Never use that key again: make \
+            "No voter keeps a backup that may be under the stolen key. That key is refused from now on: make \
              backups by hand in a new folder with a new key, and `keyfall backup forget` the old ones."
         }
         TheftStep::TenantKeys => {
@@ -68,7 +68,7 @@ fn risk_of(step: TheftStep) -> &'static str {
             "The thief may have data keys that still open copies in the cluster."
         }
         TheftStep::BackupKey => {
-            "A backup under the stolen key would give the thief the new keys too."
+            "A voter whose backup may be under the stolen key cannot keep it current."
         }
         TheftStep::TenantKeys => "The thief may have keys that still open tenants' data.",
         TheftStep::AdminTokens => {
@@ -206,8 +206,12 @@ impl Reporter {
                 "Voters keep backups that may be under the stolen key, so those get no new key: {}. \
                  Make a new key with `keyfall backup public-key`. Give each voter that and a new `dir` in \
                  `[backup]`, and restart it. Once the new backups are current, erase the old folders, which \
-                 the stolen key still opens, and run `keyfall backup forget PLACE` for each. If none is under the stolen key, waive this step.",
-                self.state.backups.backups_under_stolen_key(theft).join(", ")
+                 the stolen key still opens, and run `keyfall backup forget PLACE` for each.{}",
+                self.state.backups.backups_under_stolen_key(theft).join(", "),
+                match theft.backup_keys {
+                    Some(_) => "",
+                    None => " If none is under the stolen key, waive this step.",
+                }
             )),
             TheftStep::SealingKeys => waiting(format!(
                 "{NAMES_STAY_EXPOSED} The thief can read objects' names, metadata, tags and digests, and \

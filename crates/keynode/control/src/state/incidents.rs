@@ -137,26 +137,6 @@ pub(super) fn bring_thefts_to_format(view: &mut ClusterView) {
     }
 }
 
-/// Refuses a backup under a stolen backup key. That lasts after the place is forgotten or the
-/// incident closed, since a voter goes on with the key in its config.
-pub(super) fn refuse_stolen_backup(
-    view: &ClusterView,
-    place: &str,
-    is_by_voter: bool,
-) -> ControlResult<()> {
-    let is_it = |theft: &Theft| {
-        (theft.may_be_stolen_backup(place) || is_by_voter && theft.may_open_backup(place))
-            && !theft.is_waived(TheftStep::BackupKey)
-    };
-    match view.thefts.iter().find(|(_, theft)| is_it(theft)) {
-        Some((number, _)) => invalid(format!(
-            "that backup may be under the key that is reported as stolen in incident {number}, so \
-                 it gets no new key; make a backup in another folder, with a new backup key"
-        )),
-        None => Ok(()),
-    }
-}
-
 /// Merges a theft that a disk remembers. If control has used its number for another theft, it gets
 /// a new one.
 pub(super) fn recall_theft(view: &mut ClusterView, number: u64, theirs: &Arc<Theft>) {

@@ -93,6 +93,8 @@ pub(super) struct Stored {
     pub clock_lag: Option<Duration>,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub went_back_at: Option<Timestamp>,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub former_backup_keys: OrdSet<(String, keyfall_types::Fingerprint)>,
     /// Its bytes are inside `recall`. Only a control that has one sets its clock back.
     #[serde(skip)]
     pub clock_setback: Duration,

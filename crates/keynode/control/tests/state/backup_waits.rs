@@ -18,7 +18,7 @@ use crate::world::{KEY_NODES, TENANT, World, order};
 
 fn take(world: &mut World, order: Order, step: BackupStep) {
     let place = format!("{}:/backup", world.state.view.nodes[&NodeId(2)].name);
-    let record = RecordBackup { order, place, step };
+    let record = RecordBackup { order, place, step, key: None };
     world.apply(Command::Keys(KeyCommand::Backup(record))).unwrap();
 }
 

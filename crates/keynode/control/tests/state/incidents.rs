@@ -181,7 +181,8 @@ fn a_ca_from_before_the_node_was_shut_out_does_not_count() {
 fn no_key_is_replaced_while_a_voter_keeps_a_backup_under_a_stolen_key() {
     let mut world = World::new(3);
     let record = |world: &mut World, place: &str, step| {
-        let record = RecordBackup { order: Order::by("key:key-1"), place: place.into(), step };
+        let record =
+            RecordBackup { order: Order::by("key:key-1"), place: place.into(), step, key: None };
         world.apply(Command::Keys(KeyCommand::Backup(record)))
     };
     record(&mut world, "key-1:/old", BackupStep::Begin).unwrap();
@@ -327,7 +328,7 @@ fn a_stolen_backup_under_an_unknown_name_may_be_any_known_one() {
         let mut world = World::new(3);
         let begin = |world: &mut World, place: &str| {
             let (place, step) = (place.into(), BackupStep::Begin);
-            let record = RecordBackup { order: order(), place, step };
+            let record = RecordBackup { order: order(), place, step, key: None };
             world.apply(Command::Keys(KeyCommand::Backup(record))).is_ok()
         };
         assert!(begin(&mut world, "key-1:/a") && begin(&mut world, "key-1:/b"));

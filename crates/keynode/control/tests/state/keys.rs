@@ -224,7 +224,12 @@ fn a_repeated_end_of_a_backup_does_not_undo_a_later_beginning() {
             BackupStep::Begin,
             if finishes { BackupStep::Finish(revision) } else { BackupStep::Forget },
         ]
-        .map(|step| RecordBackup { order: order(), place: "key-1:/backup".into(), step });
+        .map(|step| RecordBackup {
+            order: order(),
+            place: "key-1:/backup".into(),
+            step,
+            key: None,
+        });
         for (round, step) in [&begin, &end, &begin, &end].into_iter().enumerate() {
             let mut step = step.clone();
             step.order.token_hash = Some(round.to_string());

@@ -40,6 +40,7 @@ mod safety;
 mod several_disks;
 mod statements;
 mod status;
+mod stolen_backups;
 mod successors;
 mod suspensions;
 mod timelines;

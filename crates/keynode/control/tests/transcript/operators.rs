@@ -168,7 +168,9 @@ impl Run {
         let rare = [Forget, Keep(false), FinishCopyOnWrite(now), FinishWithoutLostKeys(now)];
         let rare = self.pick(rare.into_iter().chain([LeaveToOperator(())]));
         let step = self.pick([Begin, Begin, Finish(now), Finish(now), Keep(true), rare]);
-        Command::Keys(KeyCommand::Backup(RecordBackup { order, place: place.into(), step }))
+        let key =
+            self.pick([None, Some(1), Some(2)]).map(|it| keyfall_types::Fingerprint([it; 16]));
+        Command::Keys(KeyCommand::Backup(RecordBackup { order, place: place.into(), step, key }))
     }
 
     fn administration(&mut self, id: TenantId) -> Administration {

@@ -48,6 +48,14 @@ impl Reporter {
         let stale = self.state.backups.backup_infos(&self.state.keys, ).into_iter().filter_map(|backup| {
             let fault = fault(&backup).filter(|_| self.working_keeper(&backup).is_none())?;
             let place = quoted(&backup.place);
+            if let Some(number) = self.state.backups.incident_of(&self.state.view, &backup.place) {
+                let advice = format!(
+                    "The backup at {place} {fault}, and is not updated, since its key counts as stolen \
+                     in incident {number}. Once a backup under a new key is current, erase this one, and \
+                     run `keyfall backup forget {place}`."
+                );
+                return Some(Blocker::new("backup-stale", advice));
+            }
             Some(Blocker::new(
                 "backup-stale",
                 format!(
@@ -75,7 +83,11 @@ impl Reporter {
     }
 
     fn keys_in_no_backup(&self, backups: &[BackupInfo]) -> Option<Blocker> {
-        let (fault, folder) = match backups.iter().max_by_key(|it| it.finished_at) {
+        let is_usable = |it: &&BackupInfo| {
+            self.state.backups.incident_of(&self.state.view, &it.place).is_none()
+        };
+        let (fault, folder) = match backups.iter().filter(is_usable).max_by_key(|it| it.finished_at)
+        {
             Some(BackupInfo { place, finished_at: Some(_), .. }) => (
                 "No backup has the newest keys",
                 format!("To update {} by hand, run", quoted(place)),

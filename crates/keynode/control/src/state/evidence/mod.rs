@@ -133,6 +133,9 @@ pub struct Destroyed {
     /// The members whose walks the proof did without.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub excused: Excuses,
+    /// The incident and the place of each stolen backup that may have had one of the versions.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub stolen_backups: Vec<(u64, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,8 +22,12 @@ impl State {
                 return invalid("give the backup's place, as `keyfall backup list` shows it");
             }
             let has_path = |place: &&String| place.split_once(':').is_some_and(|it| it.1 == name);
+            // The same path on two hosts may be under two keys.
             return Ok(Stolen::Backup(
-                self.backups.places().find(has_path).map_or(name, |it| it).into(),
+                match Vec::from_iter(self.backups.places().filter(has_path))[..] {
+                    [only] => only.clone(),
+                    _ => name.into(),
+                },
             ));
         }
         let id = self.view.node_named(name)?;
@@ -39,7 +43,9 @@ impl State {
     }
 
     pub(super) fn open_incident(&mut self, order: &Order, stolen: Stolen) -> ControlResult<()> {
-        if let Some(number) = incidents::answer_to(&self.view, &stolen) {
+        let backup_keys = self.backups.keys_stolen_with(&self.view, &stolen);
+        let is_new_key = self.backups.is_under_new_key(&self.view, &stolen);
+        if let Some(number) = incidents::answer_to(&self.view, &stolen).filter(|_| !is_new_key) {
             incidents::amend_incident(cx!(self), order, number);
         } else {
             incidents::add_incident(
@@ -48,6 +54,8 @@ impl State {
                 stolen,
                 self.backups.places().cloned().collect(),
             )?;
+            let newest = self.view.thefts.get_max().expect("one was added").0;
+            incidents::theft_mut(&mut self.view, newest).backup_keys = backup_keys;
             self.evidence.note_theft(cx!(self));
         }
         Ok(())

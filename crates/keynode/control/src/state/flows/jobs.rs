@@ -128,6 +128,7 @@ impl State {
                         .keys()
                         .any(|disk| self.members[&disk.member()].interrupted_at >= job.started_at),
             backups,
+            stolen_backups: crate::state::backups::stolen_backups_with(&self.view, since),
             written_off: self.view.tenants[&id].written_off.clone(),
             former_disks: swapped.map(|(node, _)| *node).collect(),
         }

@@ -8,7 +8,7 @@ use keyfall_disk::Format;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::{BackupStep, Order, RecordBackup};
 use keyfall_proto::view::NodeKind;
-use keyfall_types::{FormatVersion, NodeId, Revision, Start};
+use keyfall_types::{Fingerprint, FormatVersion, NodeId, Revision, Start};
 use serde::{Deserialize, Serialize};
 
 use crate::state::audit::About;
@@ -57,10 +57,20 @@ impl State {
 
     /// Notes a backup's step in the copy of the state that goes into that backup. No command
     /// reaches that copy.
-    pub fn note_own_backup(&mut self, place: &str, step: BackupStep) -> ControlResult<()> {
+    pub fn note_own_backup(
+        &mut self,
+        place: &str,
+        step: BackupStep,
+        key: Fingerprint,
+    ) -> ControlResult<()> {
         self.backups.take_backup_step(
             cx!(self),
-            RecordBackup { order: Order::by(CLUSTER_ACTOR), place: place.into(), step },
+            RecordBackup {
+                order: Order::by(CLUSTER_ACTOR),
+                place: place.into(),
+                step,
+                key: Some(key),
+            },
         )
     }
 

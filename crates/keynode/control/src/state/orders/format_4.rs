@@ -63,7 +63,7 @@ impl OrderDigest {
                 to_marked(&Command::Destroy { order, tenant: *tenant, versions, when })
             }
             // Each repeat of a backup's beginning must apply, since its run goes on to write keys.
-            Command::Keys(KeyCommand::Backup(RecordBackup { order, place, step }))
+            Command::Keys(KeyCommand::Backup(RecordBackup { order, place, step, .. }))
                 if format >= FormatVersion::V4 && *step != BackupStep::Begin =>
             {
                 to_marked(&(2_u8, &order.actor, order.id, place, step))

@@ -1,18 +1,22 @@
 //! Which backups exist, and whether each lacks a key or still holds a destroyed one.
 
+mod thefts;
+
 use std::mem::take;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{BackupInfo, BackupStep, RecordBackup};
-use keyfall_proto::view::{ClusterView, Theft};
-use keyfall_types::{FormatVersion, Revision, TenantId, Timestamp};
+use keyfall_proto::view::{BackupPlace, BackupRun, ClusterView};
+use keyfall_types::{Fingerprint, FormatVersion, Revision, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use self::thefts::refuse_stolen_key;
+pub(super) use self::thefts::stolen_backups_with;
 use super::audit::About;
 use super::context::Context;
 use super::stored::Stored;
-use super::{CLUSTER_ACTOR, Keys, incidents, invalid};
+use super::{CLUSTER_ACTOR, Keys, invalid};
 
 /// A voter records the steps of its own backup under this prefix and its name.
 pub const KEEPER_ACTOR: &str = "key:";
@@ -22,15 +26,21 @@ const MAX_PLACE_BYTES: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Backups {
     by_place: OrdMap<String, BackupRecord>,
+    /// The keys of forgotten backups, with their places, since those can be reported as stolen too.
+    former_keys: OrdSet<(String, Fingerprint)>,
 }
 
 impl Backups {
     pub(super) fn load(stored: &mut Stored) -> Self {
-        Self { by_place: take(&mut stored.backups) }
+        Self {
+            by_place: take(&mut stored.backups),
+            former_keys: take(&mut stored.former_backup_keys),
+        }
     }
 
     pub(super) fn store(self, stored: &mut Stored) {
-        let Self { by_place } = self;
+        let Self { by_place, former_keys } = self;
+        stored.former_backup_keys = former_keys;
         stored.backups = by_place;
     }
 }
@@ -54,6 +64,12 @@ pub struct BackupRecord {
     /// since such a run must not pass for whole.
     #[serde(default, with = "keyfall_types::since_v7")]
     without_lost_keys: Revision,
+    /// That of the backup key. `None` if no run has ended since format 8 began.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    key: Option<Fingerprint>,
+    /// That of the last run that began. It may have met an empty mount point, so it proves nothing yet.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    begun_key: Option<Fingerprint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,19 +121,25 @@ impl Backups {
     }
 
     pub(super) fn publish_backup_places(&mut self, view: &mut ClusterView) {
-        let is_published = view.backup_places.keys().eq(self.by_place.keys());
+        let places =
+            || self.by_place.iter().map(|(place, it)| (place, BackupPlace { key: it.key }));
+        let is_published = view.backup_places.iter().map(|(place, it)| (place, *it)).eq(places());
         if !is_published && view.format >= FormatVersion::V6 {
-            view.backup_places = self.by_place.keys().map(|it| (it.clone(), ())).collect();
+            view.backup_places = places().map(|(place, it)| (place.clone(), it)).collect();
         }
     }
 
     /// A folder that was first used after the restored backup may hold any key, destroyed ones too.
     pub(super) fn take_backup_places(&mut self, view: &mut ClusterView, later: &ClusterView) {
-        for place in later.backup_places.keys() {
+        for (place, theirs) in &later.backup_places {
             if !self.by_place.contains_key(place) && self.by_place.len() < MAX_BACKUPS {
                 let destruction = view.next_revision();
                 let record = BackupRecord { is_open: true, destruction, ..Default::default() };
                 self.by_place.insert(place.clone(), record);
+            }
+            if let Some((record, key)) = self.by_place.get_mut(place).zip(theirs.key) {
+                let former = record.key.replace(key).filter(|it| *it != key);
+                self.keep_former_keys(place, former);
             }
         }
         self.publish_backup_places(view);
@@ -217,9 +239,10 @@ impl Backups {
         cx: &mut Context,
         record: RecordBackup,
     ) -> ControlResult<()> {
-        let RecordBackup { order, place, step } = record;
+        let RecordBackup { order, place, step, key } = record;
+        let key = key.filter(|_| cx.view.format >= FormatVersion::V8);
         match (step, self.by_place.get_mut(&place)) {
-            (BackupStep::Begin, Some(record)) => record.is_open = true,
+            (BackupStep::Begin, Some(record)) => (record.is_open, record.begun_key) = (true, key),
             (BackupStep::Begin, None) => {
                 if place.len() > MAX_PLACE_BYTES || place.chars().any(char::is_control) {
                     return invalid("give the backup a shorter path, with no control character");
@@ -227,7 +250,9 @@ impl Backups {
                 if self.by_place.len() >= MAX_BACKUPS {
                     return invalid("too many backups are known; see `keyfall backup forget`");
                 }
-                self.by_place.insert(place, BackupRecord { is_open: true, ..Default::default() });
+                let record =
+                    BackupRecord { is_open: true, key, begun_key: key, ..Default::default() };
+                self.by_place.insert(place, record);
             }
             (
                 BackupStep::Finish(revision) | BackupStep::FinishCopyOnWrite(revision),
@@ -236,18 +261,22 @@ impl Backups {
                 if record.revision <= revision && revision <= cx.view.revision {
                     (record.revision, record.finished_at) = (revision, Some(cx.clock.now()));
                     record.is_open = false;
+                    self.settle_key(&place);
                 }
             }
             (BackupStep::FinishWithoutLostKeys(revision), Some(record)) => {
                 if revision <= cx.view.revision {
                     record.without_lost_keys = record.without_lost_keys.max(revision);
+                    self.settle_key(&place);
                 }
             }
             (BackupStep::Keep(is_kept), Some(record)) => record.is_kept = is_kept,
             (BackupStep::LeaveToOperator(()), Some(record)) => {
                 (record.is_kept, record.has_keeper) = (false, false);
             }
-            (BackupStep::Forget, Some(_)) => {
+            (BackupStep::Forget, Some(record)) => {
+                let key = record.key;
+                self.keep_former_keys(&place, key);
                 self.by_place.remove(&place);
                 cx.audit(&order.actor, "forget-backup", About::Cluster, place);
             }
@@ -274,12 +303,6 @@ impl Backups {
         places
     }
 
-    /// The places at which voters may go on putting new keys under a stolen backup's key.
-    pub fn backups_under_stolen_key(&self, theft: &Theft) -> Vec<String> {
-        let kept = self.by_place.iter().filter(|(_, it)| it.has_keeper).map(|(place, _)| place);
-        kept.filter(|place| theft.may_open_backup(place)).cloned().collect()
-    }
-
     pub(super) fn places(&self) -> impl Iterator<Item = &String> {
         self.by_place.keys()
     }
@@ -299,7 +322,9 @@ impl Backups {
     ) -> ControlResult<()> {
         let (actor, place) = (record.order.actor.clone(), record.place.clone());
         if record.step == BackupStep::Begin {
-            incidents::refuse_stolen_backup(cx.view, &place, actor.starts_with(KEEPER_ACTOR))?;
+            let is_by_voter = actor.starts_with(KEEPER_ACTOR);
+            let run = BackupRun { place: &place, key: record.key, is_by_voter, earlier: None };
+            refuse_stolen_key(cx.view, run)?;
         }
         let held_destroyed_keys = self.holds_destroyed_keys(&place);
         let action = match record.step {
