@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: A live key is in no backup, so the loss of the key nodes would lose its data
           advice: Run `keyfall backup create` on a voting key node's host.
+      - alert: KeyfallBackupNeeded
+        expr: max(keyfall_cluster_problems{kind="backup-needed"}) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A job rewrites nothing until a backup has its new key, so the revoked key still opens the data
+          advice: "`keyfall status` says how to mend or make a backup, or how to go on without one."
       - alert: KeyfallOrderUnstored
         expr: max(keyfall_cluster_problems{kind="order-unstored"}) > 0
         for: 5m
@@ -145,7 +151,7 @@ groups:
           advice: "`keyfall webhook show` says why."
       # Every kind that has no alert of its own.
       - alert: KeyfallOtherProblem
-        expr: max by (kind) (keyfall_cluster_problems{kind!~"audit-waits|eviction-waits|folder-waits|job-waits|key-lost|names-withheld|no-backup|no-quorum|node-limping|order-unstored|range-lost|repair-waits|webhook-failing|zones-shared"}) > 0
+        expr: max by (kind) (keyfall_cluster_problems{kind!~"audit-waits|backup-needed|eviction-waits|folder-waits|job-waits|key-lost|names-withheld|no-backup|no-quorum|node-limping|order-unstored|range-lost|repair-waits|webhook-failing|zones-shared"}) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

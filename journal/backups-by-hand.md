@@ -5,7 +5,7 @@
 | Option | Verdict |
 |---|---|
 | Warn | `status` did already |
-| Wait for any backup, even one that fails | Tried earlier. A full backup volume then holds up the answer to a leak |
+| Wait for any backup, even one that fails | Not chosen then, since a full backup volume holds up the answer to a leak. [Format 8 does it](bugs/sweep-goes-on-without-backup.md) |
 | Wait if every finished backup is made by hand | Chosen. Whoever makes backups by hand can make one now |
 | Wait even with no backup | There is nothing to keep useful, and every trial would stop |
 

@@ -8,6 +8,6 @@
 
 **Cost.** Keys can pass the age of a standing order while backups fail. Drains wait beside a held job, as with [backups by hand](../backups-by-hand.md).
 
-**Left.** Format 6 still writes no entry. A job that a restore recalls from the disks waits for no backup.
+**Since then.** From format 8 [every job waits](sweep-goes-on-without-backup.md).
 
-**Tests.** `a_job_that_begins_while_every_backup_fails_is_audited_from_format_7`, `a_routine_job_waits_for_a_failing_backup_until_an_operator_or_a_leak_ends_that`, `a_leak_that_a_restore_recalls_ends_a_routine_jobs_wait_for_a_failing_backup` and `a_standing_order_begins_no_job_while_every_backup_fails`.
+**Tests.** `a_job_that_begins_while_every_backup_fails_is_audited_from_format_7`, `in_format_7_a_routine_job_waits_for_a_failing_backup_until_an_operator_or_a_leak_ends_that`, `in_format_7_a_leak_that_a_restore_recalls_ends_a_routine_jobs_wait_for_a_failing_backup` and `a_standing_order_begins_no_job_while_every_backup_fails`.

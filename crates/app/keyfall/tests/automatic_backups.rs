@@ -41,8 +41,11 @@ fn folder(cluster: &Cluster, voter: &Node) -> PathBuf {
 fn wait_until_current(cluster: &Cluster) {
     let is_current = |it: &&Value| it["lacks_keys"] == false && it["holds_destroyed_keys"] == false;
     eventually("three current backups", || {
-        let current = cluster.json("backup list").as_array()?.iter().filter(is_current).count();
-        (current == 3 && cluster.problems("backup-failing").is_empty()).then_some(())
+        let backups = cluster.json("backup list");
+        let current = backups.as_array()?.iter().filter(is_current);
+        (current.filter(|it| it["automatic"] == true).count() == 3
+            && cluster.problems("backup-failing").is_empty())
+        .then_some(())
     });
 }
 
@@ -132,7 +135,7 @@ async fn after_a_job_and_a_rotation_every_key_node_is_lost_and_restored() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_job_ends_while_every_folder_hangs_and_status_says_so() {
+async fn a_job_waits_while_every_folder_hangs_and_says_so_until_an_admin_does_without() {
     let (cluster, s3, voters) = backed_up().await;
     cluster.dev("down");
     // A named pipe never opens while nobody has its other end.
@@ -140,10 +143,15 @@ async fn a_job_ends_while_every_folder_hangs_and_status_says_so() {
         Vec::from_iter(voters.iter().map(|it| folder(&cluster, it).join("control.state.draft")));
     pipes.iter().for_each(|pipe| mkfifoat(CWD, pipe, Mode::RWXU).unwrap());
     cluster.dev("up");
-    cluster.run("reprotect acme --yes");
+    cluster.run("reprotect acme --yes --no-wait");
     read(&s3[1], "first").await;
     eventually("each hang", || (cluster.problems("backup-failing").len() == 3).then_some(()));
     wait_for_problem(&cluster, "backup-failing", "takes too long");
+    wait_for_problem(&cluster, "backup-needed", "updates take long");
+    assert!(cluster.run("status acme").contains("backup-slow"));
+    assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
+    cluster.run("sweep resume acme --without-backup");
+    cluster.run("reprotect acme --attach");
     wait_for_problem(&cluster, "backup-stale", "holds a destroyed key");
 
     cluster.dev("down");
@@ -159,7 +167,9 @@ async fn a_folder_that_is_gone_is_named_and_catches_up_and_mends_its_keys_once_i
     cluster.dev("down");
     fs::rename(&mounted, &away).unwrap();
     cluster.dev("up");
-    cluster.run("reprotect acme --yes");
+    let (code, said) = cluster.try_run("reprotect acme --yes");
+    assert!(code == 3 && said.contains("backup-needed"), "{code}: {said}");
+    wait_for_problem(&cluster, "backup-needed", "No voter can update its backup");
     wait_for_problem(&cluster, "backup-failing", "mount or make it");
     wait_for_problem(&cluster, "no-backup", "No backup has the newest keys");
     fs::create_dir(&mounted).unwrap();
@@ -168,8 +178,10 @@ async fn a_folder_that_is_gone_is_named_and_catches_up_and_mends_its_keys_once_i
 
     let damaged = files_under(&away.join(&voters[0].name).join("keys"));
     damaged.iter().for_each(|file| fs::write(file, "damaged").unwrap());
+    assert_eq!(cluster.key_states("acme"), ["revoked", "active"]);
     rustix::fs::renameat_with(CWD, &away, CWD, &mounted, rustix::fs::RenameFlags::EXCHANGE)
         .unwrap();
+    eventually("the job's end", || (cluster.key_states("acme")[0] == "destroyed").then_some(()));
     wait_until_current(&cluster);
     let key = keyfall_keys::RootKeys::load(&cluster.dir().join("backup.key")).unwrap();
     let mended = files_under(&folder(&cluster, &voters[0]).join("keys"));
@@ -216,26 +228,6 @@ async fn another_public_key_adds_nothing_to_a_folder() {
     cluster.run("key rotate acme");
     wait_for_problem(&cluster, "backup-failing", "is under another backup key");
     assert!(common::volumes::contents(&folder(&cluster, &voters[0])) == before);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_sweep_waits_for_its_key_to_be_backed_up_until_every_voter_has_given_up() {
-    let (cluster, s3, voters) = backed_up().await;
-    eventually("three working voters", || {
-        let backups = cluster.json("backup list");
-        backups.as_array()?.iter().all(|it| it["automatic"] == true).then_some(())
-    });
-    for voter in &voters {
-        let pipe = folder(&cluster, voter).join("control.state.draft");
-        eventually("a pause in the updates", || mkfifoat(CWD, &pipe, Mode::RWXU).ok());
-    }
-    cluster.run("reprotect acme --yes");
-    // A job that had ended before the voters gave up would get no such entry.
-    eventually("the end of the wait", || {
-        let mut entries = cluster.json_lines("audit list").into_iter();
-        entries.find(|it| it["action"] == "sweep-without-backup")
-    });
-    read(&s3[1], "first").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

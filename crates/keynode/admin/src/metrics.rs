@@ -40,6 +40,7 @@ const ALERTED_PROBLEMS: &[&str] = &[
     "audit-waits",
     "zones-shared",
     "no-backup",
+    "backup-needed",
     "order-unstored",
 ];
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);

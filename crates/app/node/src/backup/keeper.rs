@@ -1,4 +1,4 @@
-//! A voter keeps its backup current. No order waits for it, and a sweep only while it works.
+//! A voter keeps its backup current. No order waits for it, but sweeps do.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -66,7 +66,7 @@ pub(crate) async fn keep_current(
     Ok(Some(AbortOnDropHandle::new(tokio::spawn(keeper.run(control.changes())))))
 }
 
-/// Has no sweep wait for this voter to update a backup. It is failing, or has no `[backup]` table.
+/// Tells control that this voter will update no backup. It is failing, or has no `[backup]` table.
 async fn release_backups(member: Member, name: String, has_table: bool) {
     let release = async || {
         for backup in member.call_control(ListBackups).await? {
@@ -121,11 +121,12 @@ impl Keeper {
                 let mut update = pin!(self.update(pass, schedule.take_checked_keys(began)));
                 let outcome = match timeout(SLOW_AFTER, &mut update).await {
                     Ok(outcome) => outcome,
+                    // It may yet end, so control hears of no failure.
                     Err(_) => {
                         if schedule.failures < 2 {
                             self.report(BackupHealth::Slow);
                         }
-                        tokio::join!(biased; update, self.release()).0
+                        update.await
                     }
                 };
                 let now = Instant::now();
@@ -138,13 +139,13 @@ impl Keeper {
                         schedule.checked_keys = keys;
                         schedule.note_success(changes, began, now);
                         self.report(BackupHealth::Working);
-                        self.have_sweeps_wait().await;
+                        self.announce_keeping().await;
                     }
                     // The folder still takes each new key, so one tenant's loss exposes no other.
                     Err(error) if lacks_only_lost_keys => {
                         schedule.note_lost_keys(changes, now);
                         self.report(BackupHealth::Failing(self.log_failure(&error)));
-                        self.have_sweeps_wait().await;
+                        self.announce_keeping().await;
                     }
                     Err(error) => {
                         schedule.note_failure(now);
@@ -156,9 +157,9 @@ impl Keeper {
         }
     }
 
-    async fn have_sweeps_wait(&self) {
+    async fn announce_keeping(&self) {
         if let Err(error) = self.record_keeping().await {
-            tracing::warn!(%error, "cannot have sweeps wait for the backup");
+            tracing::warn!(%error, "cannot tell control that the backup works");
         }
     }
 
@@ -168,10 +169,6 @@ impl Keeper {
             self.record(BackupStep::Keep(true)).await?;
         }
         Ok(())
-    }
-
-    async fn release(&self) {
-        release_backups(self.member.clone(), self.node.name.clone(), true).await;
     }
 
     fn log_failure(&self, error: &anyhow::Error) -> String {
@@ -185,7 +182,7 @@ impl Keeper {
         // One try may fail only because a new key is still on its way to this node.
         if failures > 1 {
             self.report(BackupHealth::Failing(cause));
-            self.release().await;
+            release_backups(self.member.clone(), self.node.name.clone(), true).await;
         }
     }
 

@@ -10,7 +10,7 @@ use keyfall_types::{NodeId, SurveyId, TenantId};
 use super::Reporter;
 use super::lacking::on_object_of;
 use crate::planner::{self, Share};
-use crate::state::{BackupMaker, Gap, Without};
+use crate::state::{Gap, Without};
 
 const MAX_BLOCKERS: usize = 200;
 /// A sound voter has a new key, and has said so, well within this time.
@@ -94,10 +94,8 @@ impl Reporter {
         let mut blockers: Vec<_> = down.map(|(id, _)| self.node_down(id)).collect();
         blockers.extend(self.state.view.storage_members().filter_map(|(id, _)| self.trouble(id)));
         blockers.extend(self.paused(tenant));
-        if has_data
-            && self.state.backups.backup_maker(&self.state.view) == Some(BackupMaker::Operator)
-        {
-            let advice = "All backups are made by hand, so the sweep would wait until one has the new \
+        if has_data && self.state.backups.would_await_operator(&self.state.view, false) {
+            let advice = "No voter keeps a backup current, so the sweep would wait until one has the new \
                           key. Run `keyfall backup create` after the revocation, or give \
                           `--without-backup`.";
             blockers.push(Blocker::new(Blocker::BACKUP_NEEDED, advice));
@@ -251,28 +249,6 @@ impl Reporter {
         let advice =
             format!("The sweep is paused. Run `keyfall sweep resume {}`.", quoted(&tenant.name));
         tenant.steering.paused.then(|| Blocker::new("paused", advice))
-    }
-
-    /// For a tenant whose sweep is held. Only a wait for a voter ends by itself.
-    pub(super) fn backup_wait(&self, tenant: TenantId) -> Blocker {
-        let (backups, view) = (&self.state.backups, &self.state.view);
-        if !backups.is_operator_awaited(view, tenant) {
-            let advice = "The sweep begins once a backup has the new key, or every backup fails.";
-            return Blocker::new("sweeping", advice);
-        }
-        let name = quoted(&view.tenants[&tenant].name);
-        let remedy = match backups.backup_maker(view) {
-            Some(_) => "Run `keyfall backup create` on a backup from `keyfall backup list`",
-            None => "No voter can update its backup; mend one, as `keyfall status` advises",
-        };
-        Blocker::new(
-            Blocker::BACKUP_NEEDED,
-            format!(
-                "No backup has the new key of {name}, so the sweep waits. {remedy}. To go on without \
-                 one, run `keyfall sweep resume {name} --without-backup`; losing every key node would \
-                 then lose the data."
-            ),
-        )
     }
 
     pub(super) fn share_without_space(&self, node: NodeId, tenant: TenantId) -> Option<Blocker> {

@@ -8,10 +8,14 @@ use keyfall_member::Memory;
 use keyfall_proto::control::{
     IsAllRewritten, KeyGaps, KeyReport, NodeLoad, SurveyCounts, SweepProgress,
 };
-use keyfall_proto::operator::{BackupStep, NodeChange, Order, RecordBackup, Steer};
+use keyfall_proto::operator::{
+    BackupHealth, BackupStep, KeptBackup, NodeChange, Order, RecordBackup, Steer,
+};
 use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::KeyState::{Active, Destroyed, Retired, Revoked};
 use keyfall_types::{FormatVersion, KeyVersion, NodeId};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::routine_jobs::{is_due, rekey, set_standing_order};
 use crate::world::{KEY_NODES, TENANT, World, order};
@@ -31,6 +35,10 @@ fn back_up_by_hand(world: &mut World) {
     take(world, order(), BackupStep::Finish(world.state.view.revision));
 }
 
+fn in_format_7() -> World {
+    World::in_format(3, 3, FormatVersion::V7)
+}
+
 fn is_held(world: &World) -> bool {
     world.state.view.tenants[&TENANT].pace().paused
 }
@@ -43,8 +51,106 @@ fn blockers(world: &World) -> Vec<String> {
     Vec::from_iter(world.reporter().destruction_blockers(TENANT).into_iter().map(|it| it.kind))
 }
 
+/// The promise, beside a model of which version the backup has and which an admin has let go.
 #[test]
-fn a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key() {
+fn once_there_is_a_backup_no_sweep_runs_under_a_key_that_it_lacks_unless_an_admin_says_so() {
+    for seed in 0..300 {
+        let (mut rng, mut world) = (StdRng::seed_from_u64(seed), World::new(3));
+        let (mut begun, mut saved, mut waived) = (None, None, None);
+        for round in 0..25 {
+            let active = world.state.view.tenants[&TENANT].active;
+            match rng.random_range(0..12) {
+                0 | 1 => {
+                    by_voter(&mut world, BackupStep::Begin);
+                    begun = Some((world.state.view.revision, active));
+                }
+                2 | 3 => {
+                    let Some((revision, version)) = begun.take() else { continue };
+                    by_voter(&mut world, BackupStep::Finish(revision));
+                    // An admin's word from before any backup was of no risk.
+                    waived = waived.filter(|_| saved.is_some());
+                    saved = Some(version);
+                }
+                4 if saved.is_some() => by_voter(&mut world, BackupStep::Keep(rng.random())),
+                5 => {
+                    world.kill(2);
+                    assert_promise(&world, saved, waived, (seed, round));
+                    world.start(2);
+                }
+                6 => world.revoke(),
+                7 => _ = world.change_keys(order(), KeyOrder::Rekey(())),
+                8 => _ = world.change_keys(order(), KeyOrder::Rotate),
+                9 => _ = world.change_keys(order(), KeyOrder::Reprotect { again: true }),
+                10 => {
+                    steer(&mut world, Steer::WithoutBackup(()));
+                    waived = Some(active);
+                }
+                _ => steer(&mut world, Steer::Resume),
+            }
+            assert_promise(&world, saved, waived, (seed, round));
+        }
+    }
+}
+
+fn assert_promise(
+    world: &World,
+    saved: Option<KeyVersion>,
+    waived: Option<KeyVersion>,
+    at: (u64, u32),
+) {
+    let tenant = &world.state.view.tenants[&TENANT];
+    let must_wait = tenant.job.is_some()
+        && saved.is_some_and(|it| it != tenant.active)
+        && waived != Some(tenant.active);
+    assert_eq!(is_held(world), must_wait, "at {at:?}");
+}
+
+#[test]
+fn a_job_that_a_restore_recalls_waits_unless_the_lost_control_had_let_it_go() {
+    for (is_waived, has_view) in [(false, true), (true, true), (true, false)] {
+        let mut world = with_automatic_backup(World::new(3), false);
+        let backup = world.state.clone();
+        world.revoke();
+        if is_waived {
+            steer(&mut world, Steer::WithoutBackup(()));
+        }
+        let mut memory = Memory::of(world.state.view.clone());
+        memory.view.take_if(|_| !has_view);
+        world.lose_control(&backup);
+        (11..14).for_each(|id| world.answer(id, memory.clone()));
+        assert_eq!(world.key_states(), [Revoked, Active]);
+        assert_eq!(is_held(&world), !(is_waived && has_view));
+    }
+}
+
+#[test]
+fn a_job_beside_failing_or_slow_backups_says_at_once_what_it_waits_for() {
+    let cases = [
+        (BackupHealth::Working, None),
+        (BackupHealth::Slow, Some("backup-slow")),
+        (BackupHealth::Failing("full".into()), Some("backup-needed")),
+    ];
+    for (health, kind) in cases {
+        let fails = matches!(health, BackupHealth::Failing(_));
+        let mut world = with_automatic_backup(World::new(3), !fails);
+        world.reprotect();
+        assert_eq!(report::key_change(&world.state, &order(), TENANT).needs_backup, fails);
+        let mut reporter = world.reporter();
+        let sweep =
+            NodeLoad { sweeps: vec![(TENANT, SweepProgress::default())], ..Default::default() };
+        let kept = NodeLoad {
+            backup: Some(KeptBackup { place: "node-2:/backup".into(), health }),
+            ..Default::default()
+        };
+        reporter.loads = [(NodeId(11), sweep.into()), (NodeId(2), kept.into())].into();
+        assert_eq!(reporter.destruction_blockers(TENANT)[0].kind, kind.unwrap_or("sweeping"));
+        let problems = reporter.cluster_status().problems;
+        assert_eq!(problems.iter().any(|it| it.kind == "backup-needed"), kind.is_some());
+    }
+}
+
+#[test]
+fn in_format_7_a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key() {
     let finish: fn(&mut World) = |it| by_voter(it, BackupStep::Finish(it.state.view.revision));
     let sicken: fn(&mut World) = |it| {
         let troubles = [(Work::Peers, "it takes no calls".into())].into();
@@ -52,7 +158,7 @@ fn a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key() {
     };
     let ends = [finish, |it| by_voter(it, BackupStep::Keep(false)), |it| it.kill(2), sicken];
     for end in ends {
-        let mut world = World::new(3);
+        let mut world = in_format_7();
         by_voter(&mut world, BackupStep::Begin);
         finish(&mut world);
         world.revoke();
@@ -89,14 +195,14 @@ fn a_job_that_begins_while_every_backup_fails_is_audited_from_format_7() {
 }
 
 #[test]
-fn a_routine_job_waits_for_a_failing_backup_until_an_operator_or_a_leak_ends_that() {
+fn in_format_7_a_routine_job_waits_for_a_failing_backup_until_an_operator_or_a_leak_ends_that() {
     let waive: fn(&mut World) = |it| steer(it, Steer::WithoutBackup(()));
     let leak = |it: &mut World| {
         it.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
     };
     for (end, entries) in [(waive, 1), (leak, 1), (back_up_by_hand, 0)] {
         for works_at_first in [false, true] {
-            let mut world = with_automatic_backup(World::new(3), works_at_first);
+            let mut world = with_automatic_backup(in_format_7(), works_at_first);
             rekey(&mut world);
             by_voter(&mut world, BackupStep::Keep(false));
             assert!(is_held(&world));
@@ -108,8 +214,8 @@ fn a_routine_job_waits_for_a_failing_backup_until_an_operator_or_a_leak_ends_tha
 }
 
 #[test]
-fn a_leak_that_a_restore_recalls_ends_a_routine_jobs_wait_for_a_failing_backup() {
-    let mut world = with_automatic_backup(World::new(3), false);
+fn in_format_7_a_leak_that_a_restore_recalls_ends_a_routine_jobs_wait_for_a_failing_backup() {
+    let mut world = with_automatic_backup(in_format_7(), false);
     rekey(&mut world);
     let backup = world.state.clone();
     assert!(is_held(&world));

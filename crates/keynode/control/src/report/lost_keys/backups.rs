@@ -1,9 +1,12 @@
 //! What the operator must know of backups.
 
 use keyfall_proto::operator::{BackupHealth, BackupInfo, Blocker, KeptBackup, quoted};
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, TenantId};
 
 use super::Reporter;
+use crate::state::BackupMaker;
+
+const SLOW: &str = "backup-slow";
 
 fn fault(backup: &BackupInfo) -> Option<&'static str> {
     match (backup.holds_destroyed_keys, backup.lacks_keys) {
@@ -65,7 +68,52 @@ impl Reporter {
                 ),
             ))
         });
-        failing.chain(stale).collect()
+        self.sweeps_held_for_backup().into_iter().chain(failing).chain(stale).collect()
+    }
+
+    /// For a tenant whose sweep is held. Only a wait for a voter ends by itself.
+    pub(in crate::report) fn backup_wait(&self, tenant: TenantId) -> Blocker {
+        let (backups, view) = (&self.state.backups, &self.state.view);
+        let healths = Vec::from_iter(self.kept_backups().map(|(_, it)| &it.health));
+        let is_slow =
+            healths.contains(&&BackupHealth::Slow) && !healths.contains(&&BackupHealth::Working);
+        let (kind, remedy) = match backups.backup_maker(view) {
+            Some(BackupMaker::Voter) if is_slow => {
+                (SLOW, "The voters' updates take long; check that their backups' volumes answer")
+            }
+            Some(BackupMaker::Voter) => {
+                return Blocker::new(
+                    "sweeping",
+                    "The sweep begins once a voter's backup has the new key.",
+                );
+            }
+            Some(BackupMaker::Operator) => (
+                Blocker::BACKUP_NEEDED,
+                "Run `keyfall backup create` on a backup from `keyfall backup list`",
+            ),
+            None => (
+                Blocker::BACKUP_NEEDED,
+                "No voter can update its backup; mend one, as `keyfall status` advises, or run \
+                 `keyfall backup create`",
+            ),
+        };
+        let name = quoted(&view.tenants[&tenant].name);
+        let advice = format!(
+            "No backup has the new key of {name}, so the sweep waits. {remedy}. To go on without one, \
+             run `keyfall sweep resume {name} --without-backup`; losing every key node would then \
+             lose the data."
+        );
+        Blocker::new(kind, advice)
+    }
+
+    /// One problem for all jobs, with an alert of its own, since a leaked key still opens the data.
+    fn sweeps_held_for_backup(&self) -> Option<Blocker> {
+        let sweeps = self.live_loads().flat_map(|load| &load.sweeps).map(|(tenant, _)| *tenant);
+        let is_held = |id: &TenantId| {
+            self.state.view.tenants.get(id).is_some_and(|it| it.is_held_for_backup())
+        };
+        let wait = self.backup_wait(sweeps.filter(is_held).min()?);
+        (wait.kind != "sweeping").then(|| Blocker::new(Blocker::BACKUP_NEEDED, wait.advice))
     }
 
     /// The warnings.

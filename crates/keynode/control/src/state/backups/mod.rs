@@ -1,6 +1,7 @@
 //! Which backups exist, and whether each lacks a key or still holds a destroyed one.
 
 mod thefts;
+mod waits;
 
 use std::mem::take;
 
@@ -8,15 +9,17 @@ use imbl::{OrdMap, OrdSet};
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{BackupInfo, BackupStep, RecordBackup};
 use keyfall_proto::view::{BackupPlace, BackupRun, ClusterView};
-use keyfall_types::{Fingerprint, FormatVersion, Revision, TenantId, Timestamp};
+use keyfall_types::{Fingerprint, FormatVersion, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::thefts::refuse_stolen_key;
 pub(super) use self::thefts::stolen_backups_with;
+pub use self::waits::BackupMaker;
+pub(super) use self::waits::sweep_without_backup;
 use super::audit::About;
 use super::context::Context;
 use super::stored::Stored;
-use super::{CLUSTER_ACTOR, Keys, invalid};
+use super::{Keys, invalid};
 
 /// A voter records the steps of its own backup under this prefix and its name.
 pub const KEEPER_ACTOR: &str = "key:";
@@ -70,12 +73,6 @@ pub struct BackupRecord {
     /// That of the last run that began. It may have met an empty mount point, so it proves nothing yet.
     #[serde(default, with = "keyfall_types::since_v8")]
     begun_key: Option<Fingerprint>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum BackupMaker {
-    Voter,
-    Operator,
 }
 
 impl BackupRecord {
@@ -143,64 +140,6 @@ impl Backups {
             }
         }
         self.publish_backup_places(view);
-    }
-
-    /// Who is to bring a new key into a backup. `None` while every voter that keeps a backup fails
-    /// at it, is down, or is sick and so never hears of the key.
-    pub fn backup_maker(&self, view: &ClusterView) -> Option<BackupMaker> {
-        let keeper = |place: &str| {
-            let (name, _) = place.split_once(':')?;
-            view.key_voters().find(|id| view.nodes[id].name == name)
-        };
-        let made = || self.by_place.iter().filter(|(_, record)| record.is_made());
-        let works = |place| keeper(place).is_some_and(|id| view.is_fit(id));
-        if made().any(|(place, record)| record.is_kept && works(place)) {
-            return Some(BackupMaker::Voter);
-        }
-        let is_by_hand = made().next().is_some()
-            && made().all(|(place, record)| !record.has_keeper || keeper(place).is_none());
-        (is_by_hand && view.format >= FormatVersion::V7).then_some(BackupMaker::Operator)
-    }
-
-    /// Whether there are backups, and no voter that keeps one can update it.
-    pub(super) fn are_all_failing(&self, view: &ClusterView) -> bool {
-        view.format >= FormatVersion::V7
-            && self.by_place.values().any(BackupRecord::is_made)
-            && self.backup_maker(view).is_none()
-    }
-
-    /// Whether the tenant's sweep is held until an operator makes, mends or waives a backup.
-    pub fn is_operator_awaited(&self, view: &ClusterView, id: TenantId) -> bool {
-        let tenant = &view.tenants[&id];
-        tenant.is_held_for_backup()
-            && self
-                .backup_maker(view)
-                .map_or(tenant.has_routine_job(), |maker| maker == BackupMaker::Operator)
-    }
-
-    /// Lets the tenant's job go on if no backup is about to get its key. A routine job is in no
-    /// hurry, so it waits for as long as there is a backup to keep useful.
-    pub(super) fn end_wait_without_maker(&self, cx: &mut Context, id: TenantId) {
-        let waits = self.backup_maker(cx.view).is_some()
-            || cx.view.tenants[&id].has_routine_job() && self.are_all_failing(cx.view);
-        if !waits {
-            sweep_without_backup(cx, CLUSTER_ACTOR, id, "no voter can update its backup");
-        }
-    }
-
-    /// Lets each job go on whose key a backup has now. Unless the job is routine, it also does so
-    /// if the backup fails, or its voter is down or sick.
-    pub(super) fn end_waits_for_backup(&mut self, cx: &mut Context, keys: &Keys) {
-        let saved = self.by_place.values().map(|it| it.revision.max(it.without_lost_keys)).max();
-        let saved = saved.unwrap_or_default();
-        let waiting = cx.view.tenants.iter().filter(|(_, tenant)| tenant.awaits_backup);
-        for id in Vec::from_iter(waiting.map(|(id, _)| *id)) {
-            if keys.tenants()[&id].active().created_revision <= saved {
-                cx.view.tenant_mut(id).awaits_backup = false;
-            } else {
-                self.end_wait_without_maker(cx, id);
-            }
-        }
     }
 
     /// The step that ends a run which has copied this view. `None` if the run lacks a key and the
@@ -333,7 +272,11 @@ impl Backups {
         };
         let is_keeping = actor.starts_with(KEEPER_ACTOR)
             && matches!(record.step, BackupStep::Begin | BackupStep::Keep(true));
+        let had_backup = self.is_any_made();
         self.take_backup_step(cx, record)?;
+        if !had_backup {
+            self.hold_open_jobs(cx.view, keys);
+        }
         if is_keeping && cx.view.format >= FormatVersion::V7 {
             self.by_place[&place].has_keeper = true;
         }
@@ -353,11 +296,4 @@ impl Backups {
     fn holds_destroyed_keys(&self, place: &str) -> Option<bool> {
         self.by_place.get(place).map(BackupRecord::holds_destroyed_keys)
     }
-}
-
-pub(super) fn sweep_without_backup(cx: &mut Context, actor: &str, id: TenantId, why: &str) {
-    if cx.view.tenants[&id].is_held_for_backup() {
-        cx.audit(actor, "sweep-without-backup", About::Tenant(id), why);
-    }
-    cx.view.tenant_mut(id).awaits_backup = false;
 }

@@ -16,17 +16,22 @@ impl State {
     /// Holds the tenant's job until a backup has its new active key. The sweep would put all data
     /// under that key, and so make every earlier backup useless.
     fn await_backup(&mut self, id: TenantId) {
-        if self.jobs.contains_key(&id) && self.backups.backup_maker(&self.view).is_some() {
+        if self.format() >= FormatVersion::V8 {
+            self.backups.hold_job(&mut self.view, &self.keys, id);
+        } else if self.jobs.contains_key(&id) && self.backups.backup_maker(&self.view).is_some() {
             self.view.tenant_mut(id).awaits_backup = true;
         }
     }
 
-    /// Treats a job that gets a key while every backup fails as if they had failed just afterwards.
-    /// Call this once it is settled whether the job is routine.
+    /// Format 7 treats a job that gets a key while every backup fails as if they had failed just
+    /// afterwards. Call this once it is settled whether the job is routine.
     fn await_failing_backup(&mut self, id: TenantId) {
-        if self.jobs.contains_key(&id) && self.backups.are_all_failing(&self.view) {
+        if self.format() < FormatVersion::V8
+            && self.jobs.contains_key(&id)
+            && self.backups.are_all_failing(&self.view)
+        {
             self.view.tenant_mut(id).awaits_backup = true;
-            self.backups.end_wait_without_maker(cx!(self), id);
+            self.backups.end_needless_wait(cx!(self), id);
         }
     }
 

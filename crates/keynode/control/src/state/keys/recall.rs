@@ -188,7 +188,11 @@ pub(in crate::state) fn take_tenant(view: &mut ClusterView, id: TenantId, theirs
     if !view.tenants.contains_key(&id) {
         return;
     }
+    // That view's word on a backup is only of its own active version.
+    let has_later_key =
+        view.format >= keyfall_types::FormatVersion::V8 && view.tenants[&id].active > theirs.active;
     let mine = view.tenant_mut(id);
+    let awaits_backup = if has_later_key { mine.awaits_backup } else { theirs.awaits_backup };
     let Tenant {
         name, active, live_keys, history, job, exposure, deletion, deletion_order, ..
     } = std::mem::take(mine);
@@ -201,6 +205,7 @@ pub(in crate::state) fn take_tenant(view: &mut ClusterView, id: TenantId, theirs
         exposure,
         deletion,
         deletion_order,
+        awaits_backup,
         ..theirs.clone()
     };
 }

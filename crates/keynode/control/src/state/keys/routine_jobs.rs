@@ -84,7 +84,7 @@ impl Keys {
                     if let Some(job) = &mut cx.view.tenant_mut(id).job {
                         (job.is_routine, job.deadline) = (false, deadline);
                     }
-                    backups.end_wait_without_maker(cx, id);
+                    backups.end_needless_wait(cx, id);
                 }
                 _ => {}
             }
