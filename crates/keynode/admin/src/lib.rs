@@ -60,6 +60,7 @@ struct Node {
     /// If it has several.
     disks: OnceLock<Arc<Disks>>,
     is_stopping: AtomicBool,
+    places: api::Places,
     /// When `/readyz` last answered that the node is ready.
     said_ready: Mutex<Option<Instant>>,
     s3_certificate_expires: OnceLock<Box<dyn Fn() -> SystemTime + Send + Sync>>,
@@ -96,6 +97,7 @@ impl Admin {
             member,
             disks: OnceLock::new(),
             is_stopping,
+            places: api::Places::default(),
             said_ready: Mutex::default(),
             s3_certificate_expires,
         });

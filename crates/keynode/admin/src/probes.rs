@@ -220,6 +220,7 @@ mod tests {
             let (name, tokens, disks, is_stopping, said_ready, s3_certificate_expires) =
                 Default::default();
             let node = Node {
+                places: Default::default(),
                 name,
                 net,
                 tokens,

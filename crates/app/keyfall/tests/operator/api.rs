@@ -89,6 +89,14 @@ impl Http {
         (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
     }
 
+    /// Sends `request` as it is, and reads nothing. `HEADERS` stands for the token's.
+    pub fn send_and_stall(&self, request: &str) -> impl Sized + use<> {
+        let mut stream = self.connect();
+        stream.sock.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        stream.write_all(request.replace("HEADERS", &self.headers).as_bytes()).unwrap();
+        stream
+    }
+
     pub fn metric(&self, name: &str) -> f64 {
         let text = self.send("GET", "/metrics", "").1;
         let value = text.lines().find_map(|line| line.strip_prefix(&format!("keyfall_{name} ")));

@@ -19,6 +19,7 @@ mod lost_disks;
 mod machines;
 mod orders;
 mod quotas;
+mod refusals;
 mod roles;
 mod routine;
 mod saved_files;

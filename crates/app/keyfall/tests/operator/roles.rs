@@ -52,7 +52,7 @@ const FOR_RESPONDERS: &[&str] = &[
     "DELETE /tenants/{tenant}/access-keys/{access_key}",
 ];
 
-fn add_token(cluster: &Cluster, name: &str, options: &str) -> Http {
+pub fn add_token(cluster: &Cluster, name: &str, options: &str) -> Http {
     cluster.run(&format!("admin-token add {name} --dir . {options}"));
     Http::as_holder_of(cluster, "key-2", &format!("admin-{name}.toml"))
 }

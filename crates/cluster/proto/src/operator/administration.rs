@@ -121,7 +121,16 @@ pub enum NoVote {
     BackupsDiffer,
 }
 
+/// For the audit, unless the token has used up its allowance of entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordRefusal {
+    pub actor: String,
+    pub tenant: Option<keyfall_types::TenantId>,
+    pub detail: String,
+}
+
 requests! {
+    RecordRefusal => ControlResult<()>, "operator.record-refusal", Background, [Key];
     Administer => ControlResult<()>, "operator.administer", Background, [Key];
     RecordLockRelease => ControlResult<()>, "control.record-lock-release", Foreground, [Storage];
     RecordLifecycleChange => ControlResult<()>, "control.record-lifecycle", Foreground, [Storage];

@@ -108,7 +108,9 @@ async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError
 }
 
 async fn records(caller: &Caller, tenant: TenantId, search: Search) -> Result<Response, ApiError> {
-    static UNSENT: Semaphore = Semaphore::const_new(UNSENT_BYTES);
+    // A tenant's slow readers must not keep operators from the log.
+    static UNSENT: [Semaphore; 2] = [const { Semaphore::const_new(UNSENT_BYTES) }; 2];
+    let unsent = &UNSENT[usize::from(caller.grant.tenant.is_some())];
     let listed = |record: AccessRecord| (record.status != COPYING).then_some(record);
     let Page { items: mut records, gaps, next, turn } =
         page(caller, tenant, search, RECORDS, listed).await?;
@@ -118,7 +120,7 @@ async fn records(caller: &Caller, tenant: TenantId, search: Search) -> Result<Re
         records.sort_by_key(|record| record.time);
         let page = AccessLogPage { records, gaps, next };
         let json = serde_json::to_vec(&page).expect("it has only text and numbers");
-        let space = UNSENT.try_acquire_many(json.len().min(UNSENT_BYTES) as u32).ok()?;
+        let space = unsent.try_acquire_many(json.len().min(UNSENT_BYTES) as u32).ok()?;
         Some(Bytes::from_owner(Unsent { json, _space: space }))
     });
     let json = written.await.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;

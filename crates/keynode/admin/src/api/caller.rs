@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::{self, FromRequest, FromRequestParts, State};
 use axum::http::{HeaderMap, Method, header, request::Parts};
 use axum::middleware::Next;
@@ -18,8 +18,9 @@ use keyfall_proto::operator::{Administer, Administration, CheckCurrent, Order};
 use keyfall_types::Timestamp;
 use tokio::time::timeout;
 
-use super::bodies::{ApiError, ErrorCode, Grant, IDEMPOTENCY_HEADER};
+use super::bodies::{ApiError, ErrorCode, Grant, IDEMPOTENCY_HEADER, Role};
 use super::error::Answer;
+use super::refusals::Asked;
 use crate::{Admins, Node};
 
 /// An admin whose token has been checked.
@@ -46,19 +47,42 @@ pub(super) async fn authenticate(
     next: Next,
 ) -> Result<Response, ApiError> {
     let (mut head, body) = request.into_parts();
-    let token = &*bearer_token(&head.headers).map(String::from).ok_or_else(|| {
+    let token = bearer_token(&head.headers).map(String::from).ok_or_else(|| {
         let why = "send an admin token as `Authorization: Bearer TOKEN`";
         ApiError::new(ErrorCode::Unauthorized, why)
     })?;
-    let path = &*head.uri.path().to_owned();
+    let path = head.uri.path();
     // Only under a lease does a node know of every withdrawal. These orders are for getting one, so
     // the other voters are asked instead.
     let is_way_out = path.starts_with("/nodes/") && path.ends_with("/skip-recovery")
         || path == "/nodes/abandon" && !node.member.get().is_some_and(Member::has_lease);
-    let check = async || {
+    let bearer = Bearer { node: &node, tokens, token, is_way_out };
+    let caller = bearer.check().await?;
+    let is_lesser = caller.grant.role != Role::Admin;
+    let _place = is_lesser.then(|| node.places.take(&caller.order.actor)).transpose()?;
+    let mut asked = Asked::of(&mut head).await;
+    let response = bearer.serve(&caller, head, body, next, &mut asked).await.into_response();
+    let (answer, body) = response.into_parts();
+    if let Some(asked) = asked {
+        caller.record_if_refused(asked, &answer).await;
+    }
+    Ok(Response::from_parts(answer, body))
+}
+
+/// A request's token, which may be withdrawn at any time.
+struct Bearer<'a> {
+    node: &'a Arc<Node>,
+    tokens: Arc<PathBuf>,
+    token: String,
+    is_way_out: bool,
+}
+
+impl Bearer<'_> {
+    async fn check(&self) -> Result<Caller, ApiError> {
+        let Self { node, ref tokens, ref token, is_way_out } = *self;
         let admins = load_admins(tokens.clone()).await?;
         let admins =
-            if is_way_out { node.overruling(admins) } else { leased(&node, admins, token).await? };
+            if is_way_out { node.overruling(admins) } else { leased(node, admins, token).await? };
         let actor = admins.holder(token).ok_or_else(unknown_token)?.to_owned();
         node.check_confirmer(admins.hash_of(&actor))?;
         let grant = admins.grant_of(&actor).ok_or_else(unknown_token)?;
@@ -66,34 +90,49 @@ pub(super) async fn authenticate(
         let token_hash = admins.hash_of(&actor).map(String::from);
         let taken_at = node.member.get().map(|member| member.view().revision);
         let order = Order { token_hash, taken_at, ..Order::by(&actor) };
-        let (node, admins) = (node.clone(), Arc::new(admins));
-        Ok::<_, ApiError>(Caller { node, order, grant, admins, is_way_out })
-    };
-    // No stranger's body is read, and no token that was withdrawn while its body came counts.
-    check().await?.check_route(&mut head).await?;
-    let confirms = node.is_unconfirmed() && is_needed_to_confirm(&head.method, path);
-    if !is_needed_for_restore(&head.method, path) && !confirms {
-        node.refuse_while_restoring().await?;
+        Ok(Caller { node: node.clone(), order, grant, admins: Arc::new(admins), is_way_out })
     }
-    let body = Bytes::from_request(extract::Request::from_parts(head.clone(), body), &());
-    let body = match timeout(BODY_PATIENCE, body).await {
-        Ok(Ok(body)) => body,
-        Ok(Err(rejection)) => return Ok(rejection.into_response()),
-        Err(_) => return Err(ApiError::new(ErrorCode::Invalid, "the body did not come in time")),
-    };
-    let mut caller = check().await?;
-    caller.check_route(&mut head).await?;
-    if !head.method.is_safe() {
-        refuse_ignored_input(&head, &body)?;
+
+    /// No stranger's body is read, and no token that was withdrawn while its body came counts.
+    async fn serve(
+        &self,
+        caller: &Caller,
+        mut head: Parts,
+        body: Body,
+        next: Next,
+        asked: &mut Option<Asked>,
+    ) -> Result<Response, ApiError> {
+        let path = &*head.uri.path().to_owned();
+        caller.check_route(&mut head).await?;
+        let confirms = self.node.is_unconfirmed() && is_needed_to_confirm(&head.method, path);
+        if !is_needed_for_restore(&head.method, path) && !confirms {
+            self.node.refuse_while_restoring().await?;
+        }
+        let body = Bytes::from_request(extract::Request::from_parts(head.clone(), body), &());
+        let body = match timeout(BODY_PATIENCE, body).await {
+            Ok(Ok(body)) => body,
+            Ok(Err(rejection)) => return Ok(rejection.into_response()),
+            Err(_) => {
+                return Err(ApiError::new(ErrorCode::Invalid, "the body did not come in time"));
+            }
+        };
+        if let Some(asked) = asked {
+            asked.note_body(&body);
+        }
+        let mut caller = self.check().await?;
+        caller.check_route(&mut head).await?;
+        if !head.method.is_safe() {
+            refuse_ignored_input(&head, &body)?;
+        }
+        if !self.is_way_out {
+            caller.have_token_adopted(&caller.order.actor).await?;
+        }
+        if let Some(key) = head.headers.get(IDEMPOTENCY_HEADER) {
+            name_order(&mut caller.order, path, key.as_bytes(), &body);
+        }
+        head.extensions.insert(caller.clone());
+        caller.unless_name_passes(next.run(extract::Request::from_parts(head, body.into()))).await
     }
-    if !is_way_out {
-        caller.have_token_adopted(&caller.order.actor).await?;
-    }
-    if let Some(key) = head.headers.get(IDEMPOTENCY_HEADER) {
-        name_order(&mut caller.order, path, key.as_bytes(), &body);
-    }
-    head.extensions.insert(caller.clone());
-    caller.unless_name_passes(next.run(extract::Request::from_parts(head, body.into()))).await
 }
 
 /// An order must not be carried out without a part of it, such as `dry_run`.

@@ -1,14 +1,15 @@
 //! Every failure of the API is an [`ApiError`] in JSON.
 
-use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use keyfall_net::RpcError;
 use keyfall_proto::control::ControlError;
 use keyfall_proto::keys::KeyError;
 use keyfall_proto::operator::{Blocker, KeyChange, OverrideError, quoted};
 
 use super::bodies::{ApiError, ErrorCode};
+use super::refusals::Causes;
 
 const MAX_REJECTION_BYTES: usize = 64 << 10;
 
@@ -63,7 +64,8 @@ impl IntoResponse for ApiError {
             ErrorCode::NotSafeYet => StatusCode::CONFLICT,
             ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
-        (status, Json(self)).into_response()
+        let causes = Causes(self.blockers.iter().map(|it| it.kind.clone()).collect());
+        (status, Extension(causes), Json(self)).into_response()
     }
 }
 

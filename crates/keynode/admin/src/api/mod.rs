@@ -14,6 +14,8 @@ mod key_nodes;
 mod keys;
 mod nodes;
 mod packed;
+mod places;
+mod refusals;
 mod rights;
 mod successors;
 mod tenants;
@@ -30,6 +32,7 @@ use axum::routing::{delete, get, post};
 use axum::{Router, middleware};
 
 pub(crate) use self::access_log::logged_traffic;
+pub(crate) use self::places::Places;
 use crate::Node;
 
 const MAX_BODY_BYTES: usize = 1 << 20;

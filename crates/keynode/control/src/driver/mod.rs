@@ -38,6 +38,7 @@ mod replica;
 mod restore;
 mod searches;
 mod service;
+mod shared_counts;
 mod successors;
 mod timelines;
 mod unlabelled;

@@ -97,6 +97,7 @@ impl Service {
         self.handle(Self::override_recovery);
         self.handle(Self::rebuild_ranges);
         self.handle(Self::administer);
+        self.handle(Self::record_refusal);
         self.handle_relayed(Self::record_lock_release);
         self.handle_relayed(Self::record_lock_change);
         self.handle(Self::note_key_uses);
@@ -436,21 +437,22 @@ impl Service {
                     .ok_or(error)?,
             ),
         };
-        let changes = tenants.iter().map(|id| report::key_change(&state, &order, *id)).collect();
+        let changes =
+            Vec::from_iter(tenants.iter().map(|id| report::key_change(&state, &order, *id)));
+        let refuse = |action, id: &TenantId| {
+            audit_entry(order.actor.clone(), action, Some(*id), "a job is open".into())
+        };
+        if refusal.is_none() && change == KeyOrder::Rekey(()) {
+            let busy = tenants.iter().zip(&changes).filter(|(_, it)| it.attached && !it.routine);
+            self.commit_all(busy.map(|(id, _)| refuse("rekey-refused", id)).collect()).await?;
+        }
         if refusal.is_none() && change == (KeyOrder::Reprotect { again: false }) {
             let refused = state.keys.left_out_by(&order, &tenants);
-            // Such a token names one tenant, so this refuses no order that has revoked anything.
-            if !refused.is_empty() && order.grant().tenant.is_some() {
-                self.admit_entry(Author::Token(order.actor.clone())).await?;
-            }
             if !refused.is_empty() {
                 self.commit(Command::RefuseReprotection((order.clone(), tenants.clone()))).await?;
             }
-            let entry = |id: &TenantId| {
-                let why = "a job is open".into();
-                audit_entry(order.actor.clone(), "reprotect-refused", Some(*id), why)
-            };
-            self.commit_all(refused.iter().map(entry).collect()).await?;
+            self.commit_all(refused.iter().map(|id| refuse("reprotect-refused", id)).collect())
+                .await?;
         }
         if change == KeyOrder::Rotate {
             self.await_spread().await;

@@ -31,6 +31,10 @@ pub(super) const COUNT_WAIT: Duration = Duration::from_secs(100);
 const PARTIAL_COUNT_WAIT: Duration = Duration::from_secs(20);
 const REGISTRATION_WAIT: Duration = Duration::from_secs(4);
 
+fn counts_of(found: Option<SurveyRecord>) -> (SurveyCounts, bool) {
+    found.map(|it| (it.counts(), it.has_passed())).unwrap_or_default()
+}
+
 impl Service {
     pub fn serve_questions(self: &Arc<Self>) {
         self.handle(Self::dry_run);
@@ -185,8 +189,7 @@ impl Service {
         tenant: TenantId,
         patience: Duration,
     ) -> ControlResult<(SurveyCounts, bool)> {
-        let found = self.count_by_range(tenant, patience).await?;
-        Ok(found.map(|it| (it.counts(), it.has_passed())).unwrap_or_default())
+        self.count_by_range(tenant, patience).await.map(counts_of)
     }
 
     pub(super) async fn count_by_range(
@@ -217,9 +220,9 @@ impl Service {
         let holdings = join_all(asked.map(|(node, _)| ask(node)).collect::<Vec<_>>());
         let may_lack_ranges = self.reporter().ranges_without_quorum().is_some();
         let patience = if may_lack_ranges { PARTIAL_COUNT_WAIT } else { COUNT_WAIT };
-        let (counted, holdings) = tokio::join!(self.count(tenant, patience), holdings);
+        let (counted, holdings) = tokio::join!(self.shared_count(tenant, patience), holdings);
         let reporter = Reporter { reader: request.reader, ..self.reporter() };
-        Ok(reporter.dry_run(tenant, counted?, holdings.into_iter().flatten().collect()))
+        Ok(reporter.dry_run(tenant, counts_of(counted?), holdings.into_iter().flatten().collect()))
     }
 
     /// Waits long enough for a dead key node's lease to run out.

@@ -122,7 +122,7 @@ impl Service {
     ) -> ControlResult<TenantUsage> {
         let state = self.read().await?;
         let id = state.tenant_named(&tenant)?;
-        let found = self.count_by_range(id, COUNT_WAIT).await?.filter(SurveyRecord::has_passed);
+        let found = self.shared_count(id, COUNT_WAIT).await?.filter(SurveyRecord::has_passed);
         let found = found.ok_or_else(unanswered)?;
         let (counts, quota) = (found.counts(), state.view.tenants[&id].quota);
         let record_bytes = found.findings().map(|it| it.record_bytes).sum();

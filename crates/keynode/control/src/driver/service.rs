@@ -63,6 +63,7 @@ pub(super) struct Service {
     /// Since each tenant was last counted.
     pub activity: Mutex<BTreeMap<keyfall_types::TenantId, keyfall_proto::quota::Activity>>,
     pub placements: Mutex<Placements>,
+    pub shared_counts: super::shared_counts::SharedCounts,
     pub allowances: Mutex<crate::allowance::Allowances>,
     pub opened_at: tokio::time::Instant,
     /// Held from preparing a key to committing it, so that orders do not spoil each other's.
@@ -202,6 +203,7 @@ impl Service {
             sampler: Mutex::default(),
             activity: Mutex::default(),
             placements,
+            shared_counts: Default::default(),
             allowances: Mutex::default(),
             opened_at: tokio::time::Instant::now(),
             making_keys,

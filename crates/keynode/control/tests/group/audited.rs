@@ -95,3 +95,54 @@ async fn one_token_cannot_export_or_be_refused_without_limit() {
     let is_too_many = |it: &_| matches!(it, Err(ControlError::Blocked(_)));
     assert!(answers.iter().any(is_too_many), "{:?}", answers[0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tenants_token_that_has_used_up_its_allowance_can_only_withdraw() {
+    let cluster = Cluster::new().await;
+    let view = cluster.member(1).await.view();
+    let (tenant, access_key) =
+        (view.tenants.keys().next().copied(), view.access_keys.keys().next().unwrap());
+    let token_hash = Some(Grant { role: Role::Responder, tenant, expires_at: None }.entry("hash"));
+    let order = || Order { token_hash: token_hash.clone(), ..Order::by("dana") };
+    let tenants = || Tenants::one("acme");
+    let use_up = async || {
+        let refusal = RecordRefusal { actor: "dana".into(), tenant, detail: String::new() };
+        let all = stream::repeat_with(|| cluster.call(refusal.clone())).buffer_unordered(200);
+        std::pin::pin!(all).any(async |it| it.is_err()).await
+    };
+    let withdraw = async |which| match which {
+        0 => {
+            cluster
+                .call(ChangeTenants {
+                    order: order(),
+                    tenants: tenants(),
+                    change: TenantChange::Suspend,
+                })
+                .await
+        }
+        1 => {
+            cluster
+                .call(RevokeAccessKey {
+                    order: order(),
+                    tenant: "acme".into(),
+                    access_key: access_key.clone(),
+                })
+                .await
+        }
+        _ => {
+            let versions = vec![keyfall_types::KeyVersion::FIRST];
+            cluster
+                .call(RevokeKeys { order: order(), tenants: tenants(), versions })
+                .await
+                .map(drop)
+        }
+    };
+    for which in 0..3 {
+        use_up().await;
+        withdraw(which).await.unwrap();
+        let repeats: Vec<_> =
+            stream::repeat(which).take(100).map(withdraw).buffer_unordered(100).collect().await;
+        let refused = repeats.iter().filter(|it| matches!(it, Err(ControlError::Blocked(_))));
+        assert!(refused.count() > 80, "order {which}");
+    }
+}

@@ -16,7 +16,6 @@ mod logging;
 mod metrics;
 mod proxy_protocol;
 mod signature;
-mod slow_clients;
 mod unparsed;
 mod write_headers;
 

@@ -45,6 +45,10 @@ impl Access {
         reason: &str,
     ) {
         let mut at_risk = self.access_keys_at_risk(cx.view, cx.clock, cx.clock.now());
+        if cx.view.format >= FormatVersion::V8 && !meant.iter().any(|id| at_risk.contains_key(id)) {
+            let detail = format!("none was at risk; reason: {reason}");
+            cx.audit(&order.actor, "waive-no-access-key", About::Cluster, detail);
+        }
         for id in meant {
             let Some(keys) = at_risk.remove(&id) else { continue };
             let detail = format!("{}; reason: {reason}", keys.join(", "));

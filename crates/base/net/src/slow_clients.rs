@@ -19,7 +19,7 @@ const TRIES_PER_TIMEOUT: u32 = 16;
 const HIDDEN_STEPS: u32 = 8;
 
 /// Counts only the time spent waiting for the client.
-pub(super) struct Allowance {
+pub struct Allowance {
     timeout: Duration,
     step_bytes: usize,
     step_waited: Duration,
@@ -57,7 +57,7 @@ impl Allowance {
 }
 
 /// Reads to the end of `stream`, unless that comes too slowly.
-pub(super) async fn discard_rest(
+pub async fn discard_rest(
     stream: &mut (impl AsyncRead + Unpin),
     timeout: Duration,
 ) -> io::Result<()> {
@@ -73,7 +73,7 @@ pub(super) async fn discard_rest(
 ///
 /// For several timeouts a slow reader looks like one that has stopped. Both are given that long,
 /// unless the node needs what they hold.
-pub(super) struct WriteTimeout<S> {
+pub struct WriteTimeout<S> {
     stream: S,
     allowance: Allowance,
     timeout: Duration,
