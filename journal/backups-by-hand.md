@@ -22,7 +22,7 @@ Control knows a voter's backup by the actor that begins its runs. It counts as m
 | Repair of a lost or damaged copy | Seals it under the new key, since the door takes no other (rule 1). It drops no good copy, so it must go on |
 | A move of a group | Does the same, **and then drops the former member's copies.** Three moves leave nothing that the backup opens |
 
-That hardly mattered for a wait of a second, but this one can last days. So the planner starts no drain, rebalancing or relief while a sweep is held. `no_group_leaves_a_sound_node_while_a_sweep_waits_for_a_backup` shows it. Evictions go on, since the node may be hostile. So a chunk loses its last old copy only if all three members are lost or evicted during one wait.
+That hardly mattered for a wait of a second, but this one can last days. So the planner starts no drain, rebalancing or relief while a sweep is held. `no_group_leaves_a_sound_node_while_a_sweep_waits_for_a_backup` shows it. Evictions go on, since the node may be hostile. So a chunk loses its last old copy only if all three members are lost or evicted during one wait. [The third eviction of a sound node waits](bugs/evictions-take-last-old-copies.md).
 
 **Not chosen.** To let a move carry revoked records as they are. That breaks rule 1, and voids the walks of disks that have reported.
 

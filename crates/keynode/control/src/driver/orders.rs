@@ -551,6 +551,7 @@ impl Service {
         }
         if change == NodeChange::Evict {
             blockers.extend(self.range_blocker(node).await);
+            blockers.extend(self.reporter().eviction_that_needs_backup(node));
         }
         let outcome = if !leaves || blockers.is_empty() && self.take_vote(node).await? {
             self.commit(Command::ChangeNode { order, node: addressee, change }).await

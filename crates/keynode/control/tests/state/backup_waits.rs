@@ -333,6 +333,27 @@ fn an_eviction_waits_for_no_backup() {
 }
 
 #[test]
+fn a_third_eviction_of_a_sound_node_waits_for_the_backup() {
+    let mut world = World::new(8);
+    world.finish_group_moves();
+    world.change_node(18, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    back_up_by_hand(&mut world);
+    world.revoke();
+    let waits =
+        |world: &World, id| world.reporter().eviction_that_needs_backup(NodeId(id)).is_some();
+    for id in [11, 12] {
+        assert!(!waits(&world, id));
+        world.change_node(id, NodeChange::Evict).unwrap();
+        world.finish_departures();
+    }
+    world.kill(14);
+    assert!(waits(&world, 13) && !waits(&world, 14) && !waits(&world, 12));
+    back_up_by_hand(&mut world);
+    assert!(!waits(&world, 13));
+}
+
+#[test]
 fn a_dry_run_foresees_the_wait_for_a_backup_by_hand() {
     let foresees = |world: &World, chunks| {
         let data = SurveyCounts { chunks, ..Default::default() };

@@ -1,9 +1,12 @@
 //! What the operator must know of backups.
 
+use std::collections::BTreeSet;
+
 use keyfall_proto::operator::{BackupHealth, BackupInfo, Blocker, KeptBackup, quoted};
 use keyfall_types::{NodeId, TenantId};
 
 use super::Reporter;
+use crate::planner::can_wait;
 use crate::state::BackupMaker;
 
 const SLOW: &str = "backup-slow";
@@ -104,6 +107,31 @@ impl Reporter {
              lose the data."
         );
         Blocker::new(kind, advice)
+    }
+
+    /// An eviction seals the node's copies under the new key. Two leave every chunk readable with a
+    /// backup's keys, so a third waits, unless the node's copies are of no use or a thief has it.
+    pub fn eviction_that_needs_backup(&self, node: NodeId) -> Option<Blocker> {
+        let (state, view) = (&self.state, &self.state.view);
+        if !view.is_storage(node) || !can_wait(state, node) || view.is_with_thief(node) {
+            return None;
+        }
+        let has_lost_two = |since| {
+            let has_left = |id: &&NodeId| {
+                view.condition(**id).barred || state.members[*id].evicted_at >= since
+            };
+            let left = view.nodes.keys().filter(|id| view.is_storage(**id)).filter(has_left);
+            left.map(|id| id.node()).filter(|it| *it != node.node()).collect::<BTreeSet<_>>().len()
+                >= 2
+        };
+        let is_at_risk = |id: &&TenantId| {
+            view.tenants[*id].is_held_for_backup()
+                && state.backups.unsaved_since(&state.keys, **id).is_some_and(has_lost_two)
+        };
+        let wait = self.backup_wait(*state.jobs.keys().find(is_at_risk)?);
+        let advice =
+            format!("The node may have the last copies that a backup's keys open. {}", wait.advice);
+        Some(Blocker::new(Blocker::BACKUP_NEEDED, advice))
     }
 
     /// One problem for all jobs, with an alert of its own, since a leaked key still opens the data.

@@ -3,7 +3,7 @@
 //! Before format 8 a leak's job went on once every backup that voters keep was failing.
 
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{FormatVersion, TenantId};
+use keyfall_types::{FormatVersion, Revision, TenantId};
 
 use super::{BackupRecord, Backups};
 use crate::state::audit::About;
@@ -22,8 +22,17 @@ impl Backups {
     }
 
     fn has_active_key(&self, keys: &Keys, id: TenantId) -> bool {
-        let made = keys.tenants()[&id].active().created_revision;
+        self.has_key_from(keys.tenants()[&id].active().created_revision)
+    }
+
+    fn has_key_from(&self, made: Revision) -> bool {
         self.by_place.values().any(|it| made <= it.revision.max(it.without_lost_keys))
+    }
+
+    /// When the tenant got the first key that no backup has.
+    pub fn unsaved_since(&self, keys: &Keys, id: TenantId) -> Option<Revision> {
+        let made = keys.tenants()[&id].versions.values().map(|it| it.created_revision);
+        made.filter(|made| !self.has_key_from(*made)).min()
     }
 
     /// Call this whenever a job opens, or its tenant gets a new key.

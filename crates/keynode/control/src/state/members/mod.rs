@@ -141,7 +141,7 @@ pub struct NodeRecord {
     pub stored_view: Revision,
     /// The revision of its latest eviction.
     #[serde(default, with = "keyfall_types::since_v5")]
-    pub(super) evicted_at: Revision,
+    pub evicted_at: Revision,
     /// That eviction ended a drain, so the operator has not said that the node is not to be trusted.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub(super) was_drained: bool,
