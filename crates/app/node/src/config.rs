@@ -104,6 +104,16 @@ impl S3Config {
         "us-east-1".into()
     }
 
+    /// The names of those that only an operator sets, and that all nodes should have alike.
+    pub(crate) fn added_settings(&self) -> std::collections::BTreeSet<String> {
+        let settings = [
+            ("certificate", self.certificate.is_some()),
+            ("proxy_protocol_from", !self.proxy_protocol_from.is_empty()),
+            ("trusted_proxies", !self.trusted_proxies.is_empty()),
+        ];
+        settings.into_iter().filter(|(_, is_set)| *is_set).map(|(name, _)| name.into()).collect()
+    }
+
     pub fn whole_day() -> Duration {
         Duration::from_hours(24)
     }

@@ -122,6 +122,7 @@ pub(crate) async fn serve(
     }
     let member = node.member();
     mount_warning.into_iter().for_each(|warning| member.report_mounts(warning));
+    member.update_load(|load| load.s3_settings = config.s3.as_ref().map(|it| it.added_settings()));
     let backup = crate::backup::keep_current(config, &node, net).await?;
     admin.inspect(|admin| admin.attach(member.clone()));
     disks.inspect(|disks| disks.note_started(member));

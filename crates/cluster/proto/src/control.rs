@@ -443,6 +443,9 @@ pub struct NodeLoad {
     pub was_crowded: bool,
     #[serde(default, with = "keyfall_types::since_v5")]
     pub backup: Option<crate::operator::KeptBackup>,
+    /// Those of its `[s3]` table that a new node's config lacks. `None` without that table.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub s3_settings: Option<std::collections::BTreeSet<String>>,
     /// Some of its replicas of ranges in which most voters of a set are down or gone.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub stopped_replicas: Vec<crate::operator::ReplicaReport>,

@@ -1,7 +1,7 @@
 //! Keys that no key node has or that control has forgotten, and keys that turn up elsewhere.
 
 mod backups;
-mod kms;
+mod configs;
 
 use keyfall_proto::control::{ControlError, ControlResult, NodeLoad};
 use keyfall_proto::keys::{CREDENTIAL_KEY, UNUSED_KEY};
@@ -58,6 +58,7 @@ impl Reporter {
         }));
         problems.extend(self.backup_problems());
         problems.extend(self.unwrapped_root_keys());
+        problems.extend(self.missing_s3_settings());
         for (id, _) in view.key_nodes().filter(|(_, node)| node.up) {
             let is_low = |load: &&std::sync::Arc<NodeLoad>| {
                 keyfall_proto::audit::is_nearly_full(load.stored_bytes, load.free_bytes)

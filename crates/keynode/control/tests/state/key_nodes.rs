@@ -223,3 +223,29 @@ fn a_report_of_many_forgotten_keys_fits_the_log_and_counts_only_once_it_is_whole
     assert!(!world.state.members.awaits_known_keys(&world.state.recovery, node));
     assert_eq!(world.state.view.tenants.len(), 501);
 }
+
+#[test]
+fn a_node_that_lacks_what_most_others_have_in_their_configs_is_named() {
+    use keyfall_proto::control::{KeyReport, KmsUse, NodeLoad};
+
+    for (configured, named) in
+        [(0, vec![]), (1, vec![]), (2, vec!["node-3", "node-13"]), (3, vec![])]
+    {
+        let mut world = World::new(3);
+        for id in 1..=3 {
+            let kms_use = Some(if id <= configured { KmsUse::Wraps } else { KmsUse::None });
+            assert!(world.renew(id, Vec::new(), Some(KeyReport { kms_use, ..world.key_report() })));
+        }
+        let mut reporter = world.reporter();
+        for id in 1..=3 {
+            let set = (id <= configured).then(|| "proxy_protocol_from".into());
+            let load =
+                NodeLoad { s3_settings: Some(set.into_iter().collect()), ..Default::default() };
+            reporter.loads.insert(keyfall_types::NodeId(10 + id), load.into());
+        }
+        let problems = reporter.cluster_status().problems;
+        let lacking =
+            problems.iter().filter(|it| ["kms-missing", "s3-setting-missing"].contains(&&*it.kind));
+        assert_eq!(Vec::from_iter(lacking.filter_map(|it| it.node.as_deref())), named);
+    }
+}
