@@ -1,6 +1,7 @@
 //! No new key goes under a backup key that a thief has, and a new backup key always works.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use keyfall_control::state::{Command, KeyCommand, KeyOrder};
 use keyfall_member::Memory;
@@ -66,6 +67,7 @@ fn whatever_operators_do_no_run_begins_under_a_stolen_key() {
         world.raise_to_newest_format();
         let mut earlier = world.state.clone();
         for round in 10..40 {
+            world.pass(Duration::from_secs(1));
             let place = *PLACES.choose(&mut rng).unwrap();
             let other = [old_key(0), old_key(1), new_key(0), new_key(1)][rng.random_range(0..4)];
             let key = folders.get(place).copied().unwrap_or(other);
@@ -93,10 +95,7 @@ fn whatever_operators_do_no_run_begins_under_a_stolen_key() {
                 7 => earlier = world.state.clone(),
                 8 => {
                     let last = world.state.view.clone();
-                    world.lose_control_at(
-                        &earlier,
-                        world.now.plus(std::time::Duration::from_secs(1)),
-                    );
+                    world.lose_control_at(&earlier, world.now);
                     (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
                     (11..14).for_each(|id| _ = world.start(id));
                     earlier = world.state.clone();
