@@ -19,4 +19,4 @@ Any backup that finishes with the key ends it. So does the last such voter's fai
 
 **Left.** Nothing waits without any backup, and [only a routine job](routine-job-ignores-failing-backups.md) while all automatic ones fail. New writes, repairs and evictions use a new key before a backup has it.
 
-**Tests.** `a_sweep_waits_for_its_key_to_be_backed_up_until_every_voter_has_given_up` and `a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key` fail without the wait, and pass with it. So does `test_a_job_leaves_no_data_under_a_key_that_no_backup_has`, for a backup by hand.
+**Tests.** `in_format_7_a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key` fail without the wait, and pass with it. So does `test_a_job_leaves_no_data_under_a_key_that_no_backup_has`, for a backup by hand.

@@ -10,4 +10,4 @@ A model-run test of backups found it, and the [wait for a backup](job-waits-for-
 
 **Cost.** A sweep does not wait for the backup of a voter that is sick for another reason.
 
-**Test.** The last case of `a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key` fails without the fix and passes with it. The finder's case holds.
+**Test.** The last case of `in_format_7_a_sweep_is_held_only_while_a_working_voters_backup_lacks_its_key` fails without the fix and passes with it. The finder's case holds.
