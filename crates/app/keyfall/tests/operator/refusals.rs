@@ -68,7 +68,7 @@ fn every_route_puts_a_refused_order_into_the_audit() {
     for reason in ["First", "Second"] {
         cluster.try_run(&format!("incident open --storage-node storage-1 --reason {reason} --yes"));
     }
-    assert!(audited(&cluster, "admin", "report-theft-again").contains("Second"));
+    assert!(audited(&cluster, "admin", "repeat-incident").contains("Second"));
     assert_says(cluster.try_run("access-key rotate acme --overlap 1h"), 3, &[]);
     assert_says(cluster.try_run("audit list acme"), 0, &["/v1/access-keys/rotate: 409 Conflict, "]);
 }

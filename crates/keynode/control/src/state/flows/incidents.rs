@@ -57,10 +57,6 @@ impl State {
             let newest = self.view.thefts.get_max().expect("one was added").0;
             incidents::theft_mut(&mut self.view, newest).backup_keys = backup_keys;
             self.evidence.note_theft(cx!(self));
-        } else if self.format() >= FormatVersion::V8 {
-            let cause = order.incident.as_ref().map(ToString::to_string).unwrap_or_default();
-            let detail = format!("{} is stolen{cause}", self.view.name_of_stolen(&stolen));
-            self.audit(&order.actor, "report-theft-again", About::Cluster, detail);
         }
         Ok(())
     }
