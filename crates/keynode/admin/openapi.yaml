@@ -329,9 +329,9 @@ paths:
         "200": { description: The serials of the certificates that list the disk, content: { application/json: { schema: { type: array, items: { type: integer } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/exposure:
-    parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }, { name: cursor, in: query, schema: { type: string } }, { name: packed, in: query, schema: { type: boolean } }]
+    parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }, { name: job, in: query, schema: { type: integer } }, { name: cursor, in: query, schema: { type: string } }, { name: packed, in: query, schema: { type: boolean } }]
     get:
-      summary: The object versions that had a copy under a key that the newest job revoked, prunes aside, or the job of a certificate
+      summary: The object versions that had a copy under a key that a job revoked. That is the newest job, unless `job` or `serial` names another. A routine job or a prune has no list, and gives 404
       responses:
         "200":
           description: A page, which may be empty. Ask again with `next` until that is null
@@ -1333,6 +1333,7 @@ components:
         destroyed_at: { $ref: "#/components/schemas/Time" }
         disks_outstanding: { type: integer }
         disks_accounted_for: { type: integer, description: Those of them that have an addendum }
+        routine: { type: boolean, description: No leak of these key versions was reported }
     ReadIds:
       type: object
       properties:

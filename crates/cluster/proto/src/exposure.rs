@@ -176,6 +176,9 @@ pub struct FindExposureList {
     pub tenant: TenantId,
     /// A certificate's, or `None` for the newest job.
     pub serial: Option<u64>,
+    /// With no serial, this job instead of the newest.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub job: Option<JobId>,
 }
 
 /// From a key node to any storage node.

@@ -178,7 +178,7 @@ async function saveExposure(tenant, serial) {
   const pageAt = (cursor) =>
     get(`/tenants/${encodeURIComponent(tenant)}/exposure?cursor=${cursor}${serial ? `&serial=${serial}` : ""}`);
   let page = await pageAt("");
-  const { since, lacks_marks, predates_restore, parts } = page;
+  const { job, since, lacks_marks, predates_restore, parts } = page;
   if (since === null || lacks_marks) return `This job is from before an upgrade. Run ${command}.`;
   /** @type {ListedVersion[]} */
   const listed = [];
@@ -197,9 +197,12 @@ async function saveExposure(tenant, serial) {
   const reads = await findReads(tenant, since, listed);
   const lines = listed.map((one) => ({ ...one.version, read: reads.include(one) }));
   const href = URL.createObjectURL(new Blob(lines.map(jsonLine)));
-  element("a", { href, download: `exposure-${tenant}-${serial ? `certificate-${serial}` : "newest"}.jsonl` }).click();
+  element("a", {
+    href,
+    download: `exposure-${tenant}-${serial ? `certificate-${serial}` : `job-${job}`}.jsonl`,
+  }).click();
   return [
-    views.exposureSentence(lines, serial),
+    views.exposureSentence(lines, job, serial),
     lines.some(({ read }) => read === null)
       ? "The access log has gaps, or the cluster's clocks may have been behind, so more may have been read."
       : [],

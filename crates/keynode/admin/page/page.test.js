@@ -238,13 +238,13 @@ test("a key's fingerprint leads to its tenant, its usage and what was exposed", 
   assert.deepEqual(saved, keys(keyfall("exposure acme --json")));
   await page.getByLabel("Find a tenant").fill("0".repeat(32));
   await page.getByText("has that fingerprint").waitFor();
-  assert.deepEqual([downloads, download.suggestedFilename()], [1, "exposure-acme-newest.jsonl"]);
+  assert.deepEqual([downloads, download.suggestedFilename()], [1, "exposure-acme-job-2.jsonl"]);
 
   const [earlier] = await Promise.all([
     page.waitForEvent("download"),
     page.getByRole("button", { name: "Exposure" }).last().click(),
   ]);
-  await page.locator("#data").getByText("The job of certificate 1 lists 0 object versions").waitFor();
+  await page.locator("#data").getByText("Job 1, of certificate 1, lists 0 object versions").waitFor();
   assert.equal(earlier.suggestedFilename(), "exposure-acme-certificate-1.jsonl");
   assert.doesNotMatch(await page.locator("#data").innerText(), /may have been read/);
 });
@@ -323,6 +323,28 @@ test("of a thousand nodes, those come first that need a look", async () => {
   await page.getByLabel("Find a node").fill("node-995");
   await page.locator("#nodes").getByText("node-995").waitFor();
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a routine job is marked as one, and is given no earlier leak's list", async () => {
+  writeFileSync(join(dir, "hooli.json"), keyfall("tenant create hooli --json"));
+  // A job with no data would end in spite of the pause.
+  const endpoint = nodes.find(({ name }) => name === "storage-1")?.s3_url;
+  keyfall(`bench preload --endpoint ${endpoint} --credentials hooli.json --objects 5`);
+  keyfall("reprotect hooli --yes");
+  keyfall("sweep pause hooli");
+  keyfall("key rekey hooli --yes --no-wait");
+  const page = await signIn();
+  let downloads = 0;
+  page.on("download", () => downloads++);
+  await page.getByLabel("Find a tenant").fill("hooli");
+  await page.locator("#tenants").getByRole("link", { name: "hooli" }).click();
+  await page.locator("#job h2", { hasText: "hooli" }).getByText("routine").waitFor();
+  keyfall("sweep resume hooli");
+  await page.locator("#certificates").getByText("routine").waitFor();
+  assert.equal(await page.locator("#certificates").getByRole("button", { name: "Exposure" }).count(), 1);
+  await page.getByRole("button", { name: "exposed objects" }).click();
+  await page.getByText(/job \d+ has no list/).waitFor();
+  assert.equal(downloads, 0);
 });
 
 test("the figures of a frozen key node are marked as old, wherever the page is scrolled", async (t) => {

@@ -40,6 +40,7 @@ interface TenantStatus {
   tenant: string;
   phase: Phase;
   job: number | null;
+  routine: boolean;
   active_version: number;
   revoked_versions: number[];
   steering: { paused: boolean; limit_bytes_per_s: number | null };
@@ -101,6 +102,7 @@ interface CertificateSummary {
   destroyed_at: string;
   disks_outstanding: number;
   disks_accounted_for: number;
+  routine: boolean;
 }
 
 interface AuditEntry {
@@ -175,6 +177,7 @@ interface ExposedVersion {
 }
 
 interface ExposurePage {
+  job: number;
   next: string | null;
   since: string | null;
   lacks_marks: boolean;

@@ -53,6 +53,9 @@ function phaseBadge(tenant, paused) {
     : badge(tenant.phase, PHASE_TONES[tenant.phase]);
 }
 
+/** @param {{routine: boolean}} job */
+const routineBadge = ({ routine }) => (routine ? badge("routine", "muted") : "");
+
 /** @type {(tenant: string, chosen?: string) => HTMLElement} */
 const tenantLink = (tenant, chosen) =>
   element("a", { href: `#${new URLSearchParams({ tenant })}`, ariaCurrent: tenant === chosen ? "true" : null }, tenant);
@@ -220,7 +223,7 @@ function jobSentence(s) {
 export function showJob(s, now, isShownAbove) {
   /** @type {HTMLElement[]} */
   const parts = [
-    element("h2", {}, s.tenant, " ", phaseBadge(s, s.steering.paused)),
+    element("h2", {}, s.tenant, " ", phaseBadge(s, s.steering.paused), " ", routineBadge(s)),
     element("p", {}, ...withCommands(jobSentence(s))),
   ];
   if (s.phase === "sweeping") {
@@ -275,21 +278,31 @@ export function showCertificates(all, save, saveExposure) {
   const rows = all.map((certificate) => [
     String(certificate.serial),
     certificate.versions.join(", "),
-    element("span", {}, time(certificate.destroyed_at), " ", outstandingBadge(certificate)),
+    element(
+      "span",
+      {},
+      time(certificate.destroyed_at),
+      " ",
+      routineBadge(certificate),
+      " ",
+      outstandingBadge(certificate),
+    ),
     element(
       "span",
       {},
       element("button", { onclick: onFirstClick(() => save(certificate, false)) }, "JSON"),
       element("button", { onclick: onFirstClick(() => save(certificate, true)) }, "Print"),
-      element("button", { onclick: onFirstClick(() => saveExposure(certificate.serial)) }, "Exposure"),
+      certificate.routine
+        ? ""
+        : element("button", { onclick: onFirstClick(() => saveExposure(certificate.serial)) }, "Exposure"),
     ),
   ]);
   show("certificates", table(["No.", "Versions", "Destroyed (UTC)", "Save"], rows, "No key has been destroyed."));
 }
 
-/** @type {(versions: (ExposedVersion & {read: boolean | null})[], serial?: number) => string} */
-export function exposureSentence(versions, serial) {
-  const job = serial ? `The job of certificate ${serial}` : "The newest job";
+/** @type {(versions: (ExposedVersion & {read: boolean | null})[], number: number, serial?: number) => string} */
+export function exposureSentence(versions, number, serial) {
+  const job = serial ? `Job ${number}, of certificate ${serial},` : `Job ${number}`;
   const size = bytes(versions.reduce((sum, one) => sum + one.size, 0));
   const [held, read] = [versions.filter((one) => one.held).length, versions.filter((one) => one.read).length];
   return (

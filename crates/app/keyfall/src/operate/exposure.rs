@@ -30,12 +30,16 @@ pub struct Args {
     /// The list of the job with this certificate, from `certificate list`. Default: the newest job's
     #[arg(long, value_name = "N")]
     pub(super) serial: Option<u64>,
+    /// The list of the job with this number, which need have no certificate
+    #[arg(long, value_name = "N", conflicts_with = "serial")]
+    pub(super) job: Option<u64>,
 }
 
 impl Args {
     fn path(&self, cursor: &str) -> String {
         let serial = self.serial.map(|serial| format!("&serial={serial}")).unwrap_or_default();
-        tenant_path(&self.tenant, &format!("/exposure?cursor={cursor}{serial}"))
+        let job = self.job.map(|job| format!("&job={job}")).unwrap_or_default();
+        tenant_path(&self.tenant, &format!("/exposure?cursor={cursor}{serial}{job}"))
     }
 }
 
@@ -54,7 +58,8 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     let show = |lines: &str| {
         titles.take().into_iter().chain(lines.strip_suffix('\n')).try_for_each(output::print)
     };
-    let Totals { versions, unknown } = write(&session.api()?, &args, session.out, show).await?;
+    let (job, Totals { versions, unknown }) =
+        write(&session.api()?, &args, session.out, show).await?;
     if unknown > 0 {
         eprintln!(
             "The access log has gaps, or the cluster's clocks may have been behind, so {unknown} may \
@@ -62,27 +67,32 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
         );
     }
     if !output::is_reader_gone() {
-        eprintln!("{versions} object version(s)");
+        eprintln!("{versions} object version(s) in the list of job {job}");
     }
     Ok(())
 }
 
-/// `None` if no job has left a list.
-pub async fn newest_job(api: &Api, tenant: &str) -> Result<Option<JobId>> {
-    let first = api.get(&Args { tenant: tenant.into(), serial: None }.path("")).await;
-    let mut job = None;
-    exists(first.map(|page: ExposedVersions| job = Some(page.job)))?;
-    Ok(job)
+/// The newest job if it has a list, or else why it has none.
+pub async fn newest_job(api: &Api, tenant: &str) -> Result<Result<JobId, String>> {
+    let first = api.get(&Args { tenant: tenant.into(), serial: None, job: None }.path("")).await;
+    match first.map(|page: ExposedVersions| page.job) {
+        Ok(job) => Ok(Ok(job)),
+        Err(error) => {
+            let why = error.to_string();
+            exists(Err(error)).map(|_| Err(why))
+        }
+    }
 }
 
 /// Gives `take` the list's lines, many at a time. If they are not what a certificate has hashed, it
-/// gets them all the same, and this then fails with [`keyfall_evidence::exposure::Differs`].
+/// gets them all the same, and this then fails with [`keyfall_evidence::exposure::Differs`]. Returns
+/// whose list it was.
 pub async fn write(
     api: &Api,
     list: &Args,
     out: Output,
     mut take: impl FnMut(&str) -> Result<()>,
-) -> Result<Totals> {
+) -> Result<(JobId, Totals)> {
     /// One long list already keeps all cores busy, and may fill gigabytes of temporary files.
     static LONG_LIST: Mutex<()> = Mutex::const_new(());
     let first: ExposedVersions = api.get(&list.path("")).await?;
@@ -106,14 +116,14 @@ pub async fn write(
     while let Some(page) = pages.try_next().await? {
         take(&page.lines)?;
         if output::is_reader_gone() {
-            return Ok(totals);
+            return Ok((first.job, totals));
         }
         check.iter_mut().for_each(|check| check.add(&page.counted));
         totals.versions += page.totals.versions;
         totals.unknown += page.totals.unknown;
     }
     check.map_or(Ok(()), Check::finish)?;
-    Ok(totals)
+    Ok((first.job, totals))
 }
 
 /// What turns a page into lines.

@@ -36,8 +36,12 @@ async fn a_routine_job_exposes_nothing_until_a_leak_joins_it() {
     audited(&cluster, "cluster", "rekey");
     cluster.run("key rekey acme --unschedule");
     assert_eq!(cluster.json("reprotect acme --attach")["routine"], true);
-    assert_eq!(cluster.json_lines("exposure acme").len(), OBJECTS);
+    assert_says(cluster.try_run("exposure acme"), 1, &["has no list", "--job 2"]);
+    assert_eq!(cluster.json_lines("exposure acme --job 2").len(), OBJECTS);
+    cluster.run("sweep pause acme");
+    cluster.run("key rekey acme --yes --no-wait");
     cluster.run("evidence export acme --out saved");
+    assert!(!cluster.dir().join("saved/acme/exposure.jsonl").try_exists().unwrap());
     assert_says(
         cluster.try_run("evidence verify saved --ca ca.pem"),
         0,

@@ -109,6 +109,9 @@ pub struct CertificateSummary {
     /// Those of them that have an addendum.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub disks_accounted_for: u32,
+    /// Nobody reported a leak of its versions.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub routine: bool,
 }
 
 /// The audit chains' heads that certificates name: the furthest for each chain.

@@ -212,7 +212,8 @@ impl Tenant {
         let of_newest =
             self.history.values().filter(|it| it.job.is_none_or(|job| job >= newest.job));
         let is_newest = of_newest.filter_map(|it| it.revoked.as_ref()).any(|act| {
-            act.time == since || act.incident.as_ref().is_some_and(|it| it.leaked_at == Some(since))
+            act.leak_reported_at.unwrap_or(act.time) == since
+                || act.incident.as_ref().is_some_and(|it| it.leaked_at == Some(since))
         });
         Some(if is_newest { newest.job } else { newest.oldest_kept() })
     }

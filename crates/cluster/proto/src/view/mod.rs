@@ -134,6 +134,9 @@ pub struct Restoration {
     /// before format 6 do not name former disks, so a restore from them sets this.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub forgot_disks_at: Option<Revision>,
+    /// What each of `lost_access_keys` allowed, so that a rotation can give it a successor.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub lost_rights: OrdMap<String, Rights>,
 }
 
 impl Restoration {
@@ -390,6 +393,15 @@ pub struct Condition {
     /// A key was destroyed without this disk's walk, and it has yet to show its erasure and to refill.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub missed_destruction: bool,
+    /// An operator has sent it away, so only an operator makes it a member again.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub stays_out: bool,
+    /// It has had its root key wrapped, and has not been told to leave the KMS since.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub needs_kms: bool,
+    /// When this storage node was last evicted, until it has erased its disk.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub unerased_since: Option<Revision>,
 }
 
 impl Condition {
@@ -493,7 +505,7 @@ pub struct Tenant {
     /// At the last count. Gateways then take no new data.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub is_at_quota: bool,
-    /// Of the newest job, open or ended.
+    /// Of the newest job that has a list, open or ended. A routine job or a prune may be later.
     #[serde(default, with = "keyfall_types::since_v2")]
     pub exposure: Option<crate::exposure::Exposure>,
     #[serde(default, with = "keyfall_types::since_v2")]
@@ -592,6 +604,19 @@ impl Tenant {
 
     pub fn revoked_versions(&self) -> impl Iterator<Item = KeyVersion> + '_ {
         self.live_keys.iter().filter(|(_, key)| key.revoked).map(|(version, _)| *version)
+    }
+
+    /// The job that revoked this version, if the view still says so.
+    pub fn job_of(&self, version: KeyVersion) -> Option<JobId> {
+        let open = self.job.filter(|_| self.key_state(version) == Some(KeyState::Revoked));
+        self.history.get(&version).and_then(|it| it.job).or(open.map(|it| it.id))
+    }
+
+    /// The open job, or else the last that has ended.
+    pub fn newest_job(&self) -> Option<JobId> {
+        let ended = self.history.values().filter(|it| it.revoked.is_some()).filter_map(|it| it.job);
+        let listed = self.exposure.as_ref().map(|it| it.job);
+        self.job.map(|it| it.id).or(ended.chain(listed).max())
     }
 
     pub fn has_routine_job(&self) -> bool {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use keyfall_types::{Fingerprint, JobId, NodeId, Start, Timestamp};
+use keyfall_types::{Fingerprint, JobId, NodeId, Revision, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterView, Condition, Group, Node, changes};
@@ -20,6 +20,9 @@ pub struct Act {
     /// Of a revocation: it answers no leak, and none has been reported since.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub is_routine: bool,
+    /// Of a revocation that was routine: when a leak of the version was reported.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub leak_reported_at: Option<Timestamp>,
 }
 
 /// What a certificate says of a key version's past. A field is `None` if a restore has lost it.
@@ -34,6 +37,12 @@ pub struct KeyHistory {
     /// The job that revoked it. For a version that is still revoked, `None` stands for the open job.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub job: Option<JobId>,
+    /// A revision from before the version was made, if control learned of it only from a disk.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub made_after: Option<Revision>,
+    /// Its revocation counts for the time from which the tenant's newest list marks reads.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub is_exposing: bool,
 }
 
 /// What is left of a destroyed key version.

@@ -13,7 +13,7 @@ use keyfall_proto::exposure::{
     ExposedPage, ExposedVersion, Exposure, FindExposureList, ListExposed,
 };
 use keyfall_proto::view::{ClusterView, NodeKind};
-use keyfall_types::{NodeId, Revision, TenantId};
+use keyfall_types::{JobId, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -32,6 +32,7 @@ type Cache = Mutex<HashMap<(TenantId, u64), Exposure>>;
 #[serde(deny_unknown_fields)]
 pub struct Asked {
     serial: Option<u64>,
+    job: Option<JobId>,
     #[serde(default)]
     cursor: String,
     #[serde(default)]
@@ -42,7 +43,7 @@ pub async fn page(
     caller: Caller,
     State(cache): State<Arc<Cache>>,
     Path(name): Path<String>,
-    Query(Asked { serial, cursor, packed }): Query<Asked>,
+    Query(Asked { serial, job, cursor, packed }): Query<Asked>,
 ) -> Result<Response, ApiError> {
     let (tenant, member) = (tenant_id(&caller, name).await?, caller.member()?);
     let view = member.view();
@@ -55,7 +56,15 @@ pub async fn page(
     let exposure = match known {
         Some(known) if !cursor.is_empty() && cursors(&known).read(&cursor).is_some() => known,
         _ => {
-            let Json((list, starts)) = caller.control(FindExposureList { tenant, serial }).await?;
+            let Json((list, starts)) =
+                caller.control(FindExposureList { tenant, serial, job }).await?;
+            // A leader of the earlier release ignores the job's number.
+            if let Some(job) = job.filter(|job| *job != list.exposure.job) {
+                let why = format!(
+                    "that is not the list of job {job}; give only the certificate's serial"
+                );
+                return Err(ApiError::new(ErrorCode::Invalid, why));
+            }
             if cursor.is_empty() {
                 (since, parts, range_starts) = (Some(list.since), list.parts, starts);
             }

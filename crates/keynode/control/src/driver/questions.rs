@@ -66,10 +66,15 @@ impl Service {
         self.handle(|service, _, GetLogBounds(tenant)| async move {
             Ok(service.read().await?.log_bounds(tenant))
         });
-        self.handle(|service, _, FindExposureList { tenant, serial }| async move {
+        self.handle(|service, _, FindExposureList { tenant, serial, job }| async move {
             let state = service.read().await?;
             Ok((
-                state.evidence.exposure_list(&state.view, &state.keys, tenant, serial)?,
+                match serial {
+                    Some(_) => {
+                        state.evidence.exposure_list(&state.view, &state.keys, tenant, serial)?
+                    }
+                    None => state.evidence.list_of_job(&state.view, &state.keys, tenant, job)?,
+                },
                 state.placement.range_starts(tenant),
             ))
         });

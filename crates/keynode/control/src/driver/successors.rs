@@ -26,9 +26,10 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 fn draw_successors(state: &State, tenants: &[TenantId]) -> BTreeMap<String, NewSuccessor> {
     let of_tenant = |&tenant: &TenantId| {
-        state.access.access_keys_to_replace(&state.view, &state.clock, tenant).map(move |old| {
+        let old = state.access.access_keys_to_replace(&state.view, &state.clock, tenant);
+        old.into_iter().map(move |(old, _)| {
             let access_key = access_key_id(tenant, rand::random());
-            (old.clone(), NewSuccessor { access_key, salt: rand::random() })
+            (old, NewSuccessor { access_key, salt: rand::random() })
         })
     };
     tenants.iter().flat_map(of_tenant).collect()

@@ -42,6 +42,10 @@ pub(super) fn sum_totals<'a>(reports: impl Iterator<Item = &'a DiskReport>) -> S
     })
 }
 
+fn is_routine(state: &State, facts: &crate::state::Destroyed) -> bool {
+    facts.versions.iter().all(|it| state.keys.was_revoked_by_routine(facts.tenant, *it))
+}
+
 /// `None` until it is issued.
 pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let facts = state.evidence.destructions().get(&serial)?;
@@ -92,10 +96,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     Some(Certificate {
         reason: (!reasons.is_empty()).then(|| reasons.join("; ")),
         leaked_at: incidents.filter_map(|it| it.leaked_at).min(),
-        routine: facts
-            .versions
-            .iter()
-            .all(|it| state.keys.was_revoked_by_routine(facts.tenant, *it)),
+        routine: is_routine(state, facts),
         format: FORMAT,
         serial,
         cluster: format!("{:016x}", state.cluster?.0),
@@ -249,6 +250,7 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
             destroyed_at: facts.destroyed_at,
             disks_outstanding: facts.outstanding().count() as u32,
             disks_accounted_for: facts.outstanding().filter(has_addendum).count() as u32,
+            routine: is_routine(state, facts),
         })
     };
     let serials = tenants.iter().flat_map(|tenant| state.evidence.serials_of(*tenant));

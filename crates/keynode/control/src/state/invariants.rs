@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use keyfall_proto::view::{Membership, NodeKind, count_nodes};
-use keyfall_types::GroupId;
+use keyfall_proto::view::{Condition, Membership, NodeKind, count_nodes};
+use keyfall_types::{FormatVersion, GroupId};
 
 use super::{DepartureStage, Stage, State, SurveyPurpose};
 
@@ -20,6 +20,9 @@ impl State {
             assert!(view.is_evicted(*id) || record.unerased_since.is_none(), "node {id}");
             assert!(!record.former_disks.has(node.incarnation), "node {id}");
             assert!(node.up || record.standing.is_none(), "node {id}");
+            let Condition { stays_out, needs_kms, .. } = *view.condition(*id);
+            let is_published = (stays_out, needs_kms) == (record.stays_out, record.needs_kms);
+            assert!(is_published || view.format < FormatVersion::V8, "node {id}");
         }
         let mut widths = BTreeMap::<_, u32>::new();
         for id in view.groups.keys() {

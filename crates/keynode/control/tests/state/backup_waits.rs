@@ -420,7 +420,7 @@ fn a_rotation_that_adds_a_lost_key_to_a_prune_keeps_the_list_of_the_last_leak() 
     let list = world
         .state
         .evidence
-        .exposure_list(&world.state.view, &world.state.keys, TENANT, None)
+        .list_of_job(&world.state.view, &world.state.keys, TENANT, Some(keyfall_types::JobId(1)))
         .unwrap();
     world.pass(Duration::from_hours(1));
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
@@ -433,7 +433,12 @@ fn a_rotation_that_adds_a_lost_key_to_a_prune_keeps_the_list_of_the_last_leak() 
         world
             .state
             .evidence
-            .exposure_list(&world.state.view, &world.state.keys, TENANT, None)
+            .list_of_job(
+                &world.state.view,
+                &world.state.keys,
+                TENANT,
+                Some(keyfall_types::JobId(1))
+            )
             .unwrap(),
         list
     );
@@ -444,7 +449,12 @@ fn a_rotation_that_adds_a_lost_key_to_a_prune_keeps_the_list_of_the_last_leak() 
         world
             .state
             .evidence
-            .exposure_list(&world.state.view, &world.state.keys, TENANT, None)
+            .list_of_job(
+                &world.state.view,
+                &world.state.keys,
+                TENANT,
+                Some(keyfall_types::JobId(1))
+            )
             .unwrap(),
         list
     );

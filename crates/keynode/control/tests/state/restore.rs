@@ -6,8 +6,9 @@ mod formats;
 mod later_keys;
 mod later_orders;
 mod lost_ends;
-mod recall;
+pub mod recall;
 mod registry;
+mod thefts;
 mod unconfirmed;
 
 use keyfall_control::state::{Command, DeletionStep, KeyCommand, RaiseFormat};

@@ -6,9 +6,10 @@ use keyfall_control::report;
 use keyfall_control::state::{Command, KeyOrder};
 use keyfall_member::Memory;
 use keyfall_proto::certificate::Certificate;
-use keyfall_proto::operator::{Destruction, TenantChange};
-use keyfall_types::{KeyVersion, Timestamp};
+use keyfall_proto::operator::{Destruction, Incident, Order, TenantChange};
+use keyfall_types::{JobId, KeyVersion, Timestamp};
 
+use crate::restore::recall::restore_and_start;
 use crate::world::{TENANT, World, order};
 
 pub fn rekey(world: &mut World) {
@@ -56,6 +57,33 @@ fn a_routine_job_keeps_the_last_leaks_list_and_the_next_leak_covers_what_it_rewr
 }
 
 #[test]
+fn no_job_gets_the_list_of_another() {
+    let list_of = |world: &World, job| {
+        let (state, job) = (&world.state, Option::map(job, JobId));
+        state
+            .evidence
+            .list_of_job(&state.view, &state.keys, TENANT, job)
+            .map(|it| it.exposure.job.0)
+    };
+    for later in [KeyOrder::Rekey(()), KeyOrder::Prune(vec![KeyVersion(2)])] {
+        let mut world = World::new(3);
+        world.revoke();
+        finish(&mut world);
+        world.change_keys(order(), KeyOrder::Rotate).unwrap();
+        assert_eq!(list_of(&world, None), Ok(1));
+        world.change_keys(order(), later).unwrap();
+        for has_ended in [false, true] {
+            if has_ended {
+                finish(&mut world);
+            }
+            let refusal = list_of(&world, None).unwrap_err().to_string();
+            assert!(refusal.contains("job 2 has no list") && refusal.contains("--job 1"));
+            assert_eq!((list_of(&world, Some(1)), list_of(&world, Some(2)).ok()), (Ok(1), None));
+        }
+    }
+}
+
+#[test]
 fn a_leak_of_any_version_makes_a_routine_job_a_real_one() {
     let [old, new] = [1, 2].map(|it| KeyOrder::Revoke(vec![KeyVersion(it)]));
     for leak in [old, new, KeyOrder::Reprotect { again: true }] {
@@ -70,6 +98,29 @@ fn a_leak_of_any_version_makes_a_routine_job_a_real_one() {
         );
         rekey(&mut world);
         assert!(!is_routine(&world) && !finish(&mut world).routine);
+    }
+}
+
+#[test]
+fn reads_count_from_the_report_of_a_leak_in_a_routine_job_whatever_follows() {
+    const HOUR: Duration = Duration::from_hours(1);
+    for (leaked_at, backup) in
+        [None, Some(Timestamp(5))].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        let mut world = World::new(3);
+        let mut states = vec![world.state.clone()];
+        rekey(&mut world);
+        states.push(world.state.clone());
+        world.pass(HOUR);
+        let since = leaked_at.unwrap_or(world.now);
+        let incident = Some(Incident { leaked_at, ..Incident::default() }.into());
+        let leak = KeyOrder::Revoke(vec![KeyVersion::FIRST]);
+        world.change_keys(Order { incident, ..order() }, leak).unwrap();
+        world.pass(HOUR);
+        world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        assert_eq!(world.state.keys.exposed_since(TENANT), since);
+        restore_and_start(&mut world, &states[backup]);
+        assert_eq!(world.state.keys.exposed_since(TENANT), since, "from backup {backup}");
     }
 }
 

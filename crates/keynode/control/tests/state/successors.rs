@@ -8,20 +8,22 @@ use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::view::{KeyTerms, Rights};
 
+use crate::restore::recall::restore_and_start;
 use crate::world::{TENANT, World, order};
 
 const HOUR: Duration = Duration::from_hours(1);
 
+fn to_replace(world: &World) -> Vec<String> {
+    let state = &world.state;
+    let old = state.access.access_keys_to_replace(&state.view, &state.clock, TENANT);
+    old.into_iter().map(|(id, _)| id).collect()
+}
+
 /// Each successor's id is that of the key before it, and a plus.
 pub fn rotate(world: &mut World, overlap: Duration) -> ControlResult<Outcome> {
     let next =
-        |old: &String| (old.clone(), NewSuccessor { access_key: format!("{old}+"), salt: [1; 16] });
-    let successors = world
-        .state
-        .access
-        .access_keys_to_replace(&world.state.view, &world.state.clock, TENANT)
-        .map(next)
-        .collect();
+        |old: String| (old.clone(), NewSuccessor { access_key: format!("{old}+"), salt: [1; 16] });
+    let successors = to_replace(world).into_iter().map(next).collect();
     let rotation = Rotation {
         order: order(),
         tenants: vec![TENANT],
@@ -60,13 +62,32 @@ fn a_restore_that_loses_the_successor_keeps_the_old_key_and_its_end() {
     world.lose_control_at(&backup, world.now);
     (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
     assert_eq!(world.state.view.end_of_access_key("KEY"), last.end_of_access_key("KEY"));
-    assert!(
-        world
-            .state
-            .access
-            .access_keys_to_replace(&world.state.view, &world.state.clock, TENANT)
-            .eq(["KEY"])
-    );
+    assert_eq!(to_replace(&world), ["KEY"]);
+}
+
+#[test]
+fn a_rotation_replaces_a_lost_successor_whose_old_key_has_ended() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    rotate(&mut world, Duration::ZERO).unwrap();
+    let rights = world.state.view.access_keys["KEY+"].rights.clone();
+    restore_and_start(&mut world, &backup);
+    assert!(world.state.view.access_keys.is_empty());
+    rotate(&mut world, HOUR).unwrap();
+    assert!(successors(&world.state, TENANT).map(|it| it.access_key).eq(["KEY++"]));
+    assert_eq!(world.state.view.access_keys["KEY++"].rights, rights);
+}
+
+#[test]
+fn a_second_restore_revives_no_key_that_a_rotation_has_passed_over() {
+    let mut world = World::new(3);
+    let older = world.state.clone();
+    world.add_access_key(TENANT, "LATER").unwrap();
+    let newer = world.state.clone();
+    restore_and_start(&mut world, &older);
+    rotate(&mut world, Duration::ZERO).unwrap();
+    restore_and_start(&mut world, &newer);
+    assert!(!world.state.view.access_keys.contains_key("LATER"));
 }
 
 #[test]

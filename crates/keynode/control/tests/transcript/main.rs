@@ -8,6 +8,7 @@ mod disasters;
 mod leader;
 mod nodes;
 mod operators;
+mod restores;
 mod run;
 mod thief;
 

@@ -26,16 +26,19 @@ pub async fn export(
     folder: &Path,
     since: Option<Timestamp>,
 ) -> Result<Vec<String>> {
-    let (mut lacks, of) = (Vec::new(), |serial| Args { tenant: tenant.into(), serial });
+    let (mut lacks, of) = (Vec::new(), |serial| Args { tenant: tenant.into(), serial, job: None });
     let counted = certificates.iter().filter(|it| it.verified.exposed_versions.is_some());
     let newest = exposure::newest_job(api, tenant).await?;
     // A restore may have lost the certificate of a job that has ended.
-    let is_newest_certified = !has_open_job && counted.clone().next().map(|it| it.job) == newest;
-    if newest.is_none() {
-        lacks.push("No key has been revoked, or the newest job has left no list.".into());
-    } else if !is_newest_certified {
-        lacks.extend(save(api, &of(None), folder, UNCERTIFIED).await?);
-        lacks.push(format!("{UNCERTIFIED} is the newest job's list, and has no certificate."));
+    let is_newest_certified =
+        !has_open_job && counted.clone().next().map(|it| it.job) == newest.clone().ok();
+    match newest {
+        Err(why) => lacks.push(format!("There is no {UNCERTIFIED}, since {why}.")),
+        Ok(job) if !is_newest_certified => {
+            lacks.extend(save(api, &of(None), folder, UNCERTIFIED).await?);
+            lacks.push(format!("{UNCERTIFIED} is the list of job {job}, and has no certificate."));
+        }
+        Ok(_) => {}
     }
     for (nth, certificate) in counted.enumerate() {
         let name = list_name(certificate.serial);

@@ -123,6 +123,7 @@ impl Access {
         cx.view.access_keys.remove(access_key);
         self.key_uses.remove(access_key);
         cx.view.restoration.lost_access_keys.remove(access_key);
+        cx.view.restoration.lost_rights.remove(access_key);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! After a restore, a disk's view can withdraw a credential, but never grants one.
 
-use keyfall_proto::view::{AccessKey, ClusterView};
+use keyfall_proto::view::{AccessKey, ClusterView, Restoration};
 use keyfall_types::FormatVersion;
 
 use super::Access;
@@ -38,6 +38,14 @@ impl Access {
         // After the wait, a lost access key that control's own list lacks has been revoked since,
         // and must not come back.
         *lost = if waits { valid } else { lost.clone().intersection(valid) };
+        if cx.view.format >= FormatVersion::V8 {
+            let Restoration { lost_access_keys, lost_rights, .. } = &mut cx.view.restoration;
+            let rights_of = |id: &String| {
+                let theirs = later.access_keys.get(id).map(|key| &key.rights);
+                Some((id.clone(), theirs.or(later.restoration.lost_rights.get(id))?.clone()))
+            };
+            *lost_rights = lost_access_keys.keys().filter_map(rights_of).collect();
+        }
         let unused =
             later.restoration.later_admins.iter().map(|(name, it)| (name, Some(it.clone())));
         for (name, theirs) in unused.chain(later.admins.iter().map(|(name, it)| (name, it.clone())))

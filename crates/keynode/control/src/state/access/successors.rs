@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Blocker, Order};
-use keyfall_proto::view::{ClusterView, Succession};
-use keyfall_types::{TenantId, Timestamp};
+use keyfall_proto::view::{ClusterView, Rights, Succession};
+use keyfall_types::{FormatVersion, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Access;
@@ -37,9 +37,32 @@ pub struct NewSuccessor {
 }
 
 impl Access {
-    /// The tenant's access keys that work and have no live successor. A successor may have been
-    /// revoked, or lost in a restore.
+    /// The tenant's access keys that a rotation gives successors, each with its rights. A key that a
+    /// restore has lost gets one too, unless the key that it replaced still works and so gets it.
     pub fn access_keys_to_replace(
+        &self,
+        view: &ClusterView,
+        clock: &Clock,
+        tenant: TenantId,
+    ) -> Vec<(String, Rights)> {
+        let working = Vec::from_iter(self.working_keys_without_successor(view, clock, tenant));
+        let successions = &view.tenants[&tenant].successions;
+        let lost = lost_keys_of(view, tenant).into_iter().filter_map(|id| {
+            let follows = |old: &&String| {
+                successions.get(*old).is_some_and(|it| it.successor.as_ref() == Some(&id))
+            };
+            let rights = view.restoration.lost_rights.get(&id)?;
+            let is_needed = !successions.contains_key(&id)
+                && !working.iter().any(follows)
+                && rights.expires_at().is_none_or(|end| end > clock.now());
+            is_needed.then(|| (id, rights.clone()))
+        });
+        let with_rights = |id: &&String| ((*id).clone(), view.access_keys[*id].rights.clone());
+        working.iter().map(with_rights).chain(lost).collect()
+    }
+
+    /// A successor may have been revoked, or lost in a restore.
+    fn working_keys_without_successor(
         &self,
         view: &ClusterView,
         clock: &Clock,
@@ -73,9 +96,9 @@ impl Access {
         check_secrets_are_safe(cx.view)?;
         for &tenant in &rotation.tenants {
             let name = &keys::check_tenant(cx.view, tenant)?.name;
-            let old = Vec::from_iter(self.access_keys_to_replace(cx.view, cx.clock, tenant));
+            let old = self.access_keys_to_replace(cx.view, cx.clock, tenant);
             let is_free = |new: &NewSuccessor| !cx.view.access_keys.contains_key(&new.access_key);
-            if !old.iter().all(|id| rotation.successors.get(*id).is_some_and(is_free)) {
+            if !old.iter().all(|(id, _)| rotation.successors.get(id).is_some_and(is_free)) {
                 // Another order came between the leader's look and this. The caller starts again.
                 return Err(ControlError::NotLeader(None));
             }
@@ -97,13 +120,12 @@ impl Access {
         let steady_end = cx.clock.steady_now().plus(*overlap);
         let mut successions = cx.view.tenants[&tenant].successions.clone();
         successions.retain(|old, _| cx.view.access_keys.contains_key(old));
-        for old in Vec::from_iter(self.access_keys_to_replace(cx.view, cx.clock, tenant).cloned()) {
+        for (old, rights) in self.access_keys_to_replace(cx.view, cx.clock, tenant) {
             let NewSuccessor { access_key: successor, salt } = successors[&old].clone();
             // A use that was dated by fast clocks must not pass for one in the overlap.
             if let Some(at) = self.key_uses.get_mut(&old) {
                 *at = cx.clock.now().min(*at);
             }
-            let rights = cx.view.access_keys[&old].rights.clone();
             let successor = (!rights.imports()).then_some(successor);
             if let Some(id) = successor.clone() {
                 self.insert_access_key(cx, order, NewAccessKey { tenant, id, rights, salt });
@@ -140,6 +162,12 @@ impl Access {
             }
         }
         cx.view.tenant_mut(tenant).successions = successions;
+        // Otherwise a later restore from a newer backup would bring these back, with no end.
+        if cx.view.format >= FormatVersion::V8 {
+            for lost in lost_keys_of(cx.view, tenant) {
+                _ = self.revoke_access_key(cx, order, tenant, &lost);
+            }
+        }
     }
 
     pub fn ended_overlaps(&self, view: &ClusterView, clock: &Clock, now: Timestamp) -> Vec<String> {
@@ -167,6 +195,11 @@ impl Access {
                 || view.succession_of(id).is_some_and(|it| *at <= it.began_at)
         })
     }
+}
+
+fn lost_keys_of(view: &ClusterView, tenant: TenantId) -> Vec<String> {
+    let lost = view.restoration.lost_access_keys.iter();
+    lost.filter(|(_, owner)| **owner == tenant).map(|(id, _)| id.clone()).collect()
 }
 
 /// A use must count as one in the overlap, though the clocks have gone back since that began.

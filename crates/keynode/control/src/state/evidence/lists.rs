@@ -6,11 +6,14 @@ use std::sync::Arc;
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::exposure::{EarlierLists, ExposureList};
+use keyfall_proto::operator::quoted;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{JobId, TenantId};
 
 use super::Evidence;
 use crate::state::{Jobs, Keys};
+
+const NO_LIST: &str = "it is a routine job or a prune, or is from before an upgrade or a restore";
 
 impl Evidence {
     /// Oldest first.
@@ -57,6 +60,37 @@ impl Evidence {
         }
     }
 
+    /// The list of `job`, or else of the tenant's newest job. A job that has none never gets another's.
+    pub fn list_of_job(
+        &self,
+        view: &ClusterView,
+        keys: &Keys,
+        id: TenantId,
+        job: Option<JobId>,
+    ) -> ControlResult<ExposureList> {
+        let (tenant, newest) = (&view.tenants[&id], keys.newest_list(view, id, None));
+        let listed = newest.as_ref().map(|it| it.exposure.job);
+        // After a restore, the open job may do the work of an earlier one too.
+        let open = listed.filter(|_| tenant.job.is_some() && keys.is_exposure_of_job(view, id));
+        let Some(job) = job.or(open).or(tenant.newest_job()) else {
+            return Err(ControlError::NotFound("no key of this tenant has been revoked".into()));
+        };
+        let newest = newest.as_deref().filter(|it| it.exposure.job == job);
+        let certified = self.certified_lists(id).filter(|it| {
+            it.exposure.job == job && newest.is_none_or(|newest| it.exposure == newest.exposure)
+        });
+        certified.last().or(newest).cloned().ok_or_else(|| {
+            let mut why = format!("job {job} has no list: {NO_LIST}");
+            why.extend(listed.map(|last| {
+                let name = quoted(&tenant.name);
+                format!(
+                    "; for the last job that has one, run `keyfall exposure {name} --job {last}`"
+                )
+            }));
+            ControlError::NotFound(why)
+        })
+    }
+
     /// The list of certificate `serial`, or with no serial, that of the tenant's newest job.
     pub fn exposure_list(
         &self,
@@ -65,20 +99,11 @@ impl Evidence {
         id: TenantId,
         serial: Option<u64>,
     ) -> ControlResult<ExposureList> {
-        let Some(serial) = serial else {
-            let why = "no key of this tenant has been revoked for a leak, or its job kept no list";
-            let newest =
-                keys.newest_list(view, id, None).ok_or(ControlError::NotFound(why.into()))?;
-            let certified = self.certified_lists(id).filter(|it| it.exposure == newest.exposure);
-            return Ok(certified.last().unwrap_or(&newest).clone());
-        };
+        let Some(serial) = serial else { return self.list_of_job(view, keys, id, None) };
         let facts = self.destructions.get(&serial).filter(|facts| facts.tenant == id);
         let why = match facts.map(|facts| facts.list.as_deref()) {
             Some(Some(list)) => return Ok(list.clone()),
-            Some(None) => format!(
-                "certificate {serial} has no list: it is of a prune, of a routine job, or of a job \
-                 from before an upgrade or a restore"
-            ),
+            Some(None) => format!("the job of certificate {serial} has no list: {NO_LIST}"),
             None => {
                 format!("the tenant has no certificate {serial}; see `keyfall certificate list`")
             }

@@ -57,7 +57,7 @@ impl State {
         }
         self.audit(actor, "withdraw-node", About::Cluster, &node.name);
         self.add_node(node);
-        self.members.keep_out(id);
+        self.members.keep_out(cx!(self), id);
         self.evict(actor, id);
         // A restored control may only have forgotten the node.
         if !self.recovery.was_restored() {
@@ -106,7 +106,7 @@ impl State {
         }
         self.audit(&order.actor, action, About::Cluster, node.name);
         if node.kind == NodeKind::Storage {
-            self.members.keep_out(id);
+            self.members.keep_out(cx!(self), id);
             placement::give_up_pairs_of(&mut self.view, id);
             self.begin_departure(&order.actor, id, reason);
             let shares = change == NodeChange::EvictSharingNames;

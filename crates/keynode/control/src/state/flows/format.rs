@@ -115,6 +115,10 @@ impl State {
         if reaches(FormatVersion::V8) {
             incidents::bring_thefts_to_format(&mut self.view);
             self.evidence.note_theft(cx!(self));
+            for &id in self.view.nodes.clone().keys() {
+                self.members.publish_record(cx!(self), id);
+                self.members.publish_exit(cx!(self), id);
+            }
         }
     }
 }

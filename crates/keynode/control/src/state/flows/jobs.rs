@@ -208,6 +208,9 @@ impl State {
         let job = self.jobs.open(cx!(self), &self.recovery, &mut self.surveys, tenant);
         self.keys.note_heir(&self.view, &self.clock, tenant);
         self.backups.hold_job(&mut self.view, &self.keys, tenant);
+        if self.format() >= FormatVersion::V8 {
+            self.keys.publish_history(&mut self.view, &self.backups, tenant);
+        }
         if self.format() >= FormatVersion::V2 {
             let lists = self.evidence.lists_before(&self.view, tenant, job);
             let exposure = self.keys.exposure(&self.view, tenant, job, lists);

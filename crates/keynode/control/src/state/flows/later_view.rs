@@ -14,7 +14,8 @@ use crate::state::audit::About;
 use crate::state::context::cx;
 use crate::state::recovery::{Dismissal, NodeBaseline, dismissal};
 use crate::state::{
-    CLUSTER_ACTOR, Reason, State, access, by_cluster, clock, incidents, keys, members, recovery,
+    CLUSTER_ACTOR, Reason, State, access, by_cluster, clock, incidents, jobs, keys, members,
+    recovery,
 };
 
 impl State {
@@ -71,21 +72,49 @@ impl State {
             tenants.iter().for_each(|(id, theirs)| keys::take_tenant(&mut self.view, *id, theirs));
             self.take_nodes_and_groups(later);
         } else {
-            keys::take_late_suspensions(cx!(self), later, source);
+            keys::take_late_limits(cx!(self), later, source);
+            self.take_late_nodes(later);
         }
+        if self.format() >= FormatVersion::V8 {
+            self.evidence.note_theft(cx!(self));
+        }
+    }
+
+    /// Takes what a disk holds against nodes, if it is heard after the others have started. After a
+    /// lost end of the log, [`Self::merge_lost_view`] does that.
+    fn take_late_nodes(&mut self, later: &ClusterView) {
+        if self.format() < FormatVersion::V8 || self.recovery.recalls_lost_end() {
+            return;
+        }
+        for &id in later.nodes.keys() {
+            if !self.members.contains_key(&id) {
+                self.add_later_node(id, later);
+                self.take_whole_node(id, later);
+            } else if later.is_former_key_node(id) {
+                self.take_former_key_node(id, later);
+                if !self.view.is_evicted(id) {
+                    self.recovery.name_lost_eviction(cx!(self), id);
+                }
+            } else if self.view.is_storage(id)
+                && self.members.is_sent_away_in(&self.view, later, id)
+            {
+                let has_started = self.recovery.has_started_since_restore(&self.view, id);
+                self.take_dismissal(id, later, None, has_started);
+            }
+            self.members.take_record(cx!(self), &self.recovery, id, later);
+        }
+    }
+
+    fn add_later_node(&mut self, id: NodeId, later: &ClusterView) {
+        let (theirs, last_serial) = (&later.nodes[&id], self.evidence.last_serial());
+        self.members.add_later_node(&mut self.view, &self.recovery, id, theirs, last_serial);
     }
 
     fn take_nodes_and_groups(&mut self, later: &ClusterView) {
         let voters = Vec::from_iter(self.view.key_voters());
-        for (&id, node) in &later.nodes {
+        for &id in later.nodes.keys() {
             if !self.members.contains_key(&id) {
-                self.members.add_later_node(
-                    &mut self.view,
-                    &self.recovery,
-                    id,
-                    node,
-                    self.evidence.last_serial(),
-                );
+                self.add_later_node(id, later);
             }
         }
         self.placement.take_groups(&mut self.view, later);
@@ -113,6 +142,10 @@ impl State {
         self.members.take_node(&mut self.view, &self.recovery, id, later);
         self.members.take_segments_depth(&self.view, id, later);
         self.members.take_exit(cx!(self), id, later, had_erased_all);
+        if later.is_storage(id) && later.format >= FormatVersion::V8 {
+            self.members.forget_dismissal(cx!(self), id);
+        }
+        self.members.take_record(cx!(self), &self.recovery, id, later);
     }
 
     /// Evicts a key node that a later view has as evicted. A voter that has started since the
@@ -139,7 +172,7 @@ impl State {
         if votes && self.recovery.has_started_since_restore(&self.view, id)
             || !self.recovery.has_a_started_voter(&self.view)
         {
-            self.members.keep_out(id);
+            self.members.keep_out(cx!(self), id);
         } else {
             self.evict(CLUSTER_ACTOR, id);
         }
@@ -158,14 +191,15 @@ impl State {
             return;
         }
         if before != Membership::Member {
+            self.members.forget_dismissal(cx!(self), id);
             self.members.take_return(cx!(self), &self.recovery, &mut self.surveys, id);
         }
-        // The view does not say who evicted a node, so control assumes that an operator did.
+        // A view before format 8 does not say who evicted a node, so an operator may have.
         if theirs.membership == Membership::Evicted {
-            self.members.keep_out(id);
+            self.members.keep_out(cx!(self), id);
             self.evict(CLUSTER_ACTOR, id);
         } else if barred || draining {
-            self.members.keep_out(id);
+            self.members.keep_out(cx!(self), id);
             self.begin_departure(
                 CLUSTER_ACTOR,
                 id,
@@ -174,7 +208,8 @@ impl State {
         }
     }
 
-    /// The catalog has noted deleted versions under the newest job's number, so the open job takes it.
+    /// The catalog has noted deleted versions under the jobs' numbers, so the open job takes the
+    /// number of the latest job whose work it does.
     fn take_exposure(&mut self, id: TenantId, later: &ClusterView) {
         let (Some(mine), theirs) = (self.view.tenants.get(&id), &later.tenants[&id]) else {
             return;
@@ -186,8 +221,14 @@ impl State {
             return;
         }
         self.view.tenant_mut(id).exposure = theirs.exposure.clone();
-        let Some(newest) = &theirs.exposure else { return };
-        self.jobs.take_job_id(&mut self.view, id, theirs, newest.job);
+        let newest = theirs.exposure.as_ref();
+        // A routine job or a prune is later than the job of the newest list.
+        let of_versions = self.view.tenants[&id].revoked_versions();
+        let job = of_versions.filter_map(|version| theirs.job_of(version));
+        let job = job.filter(|job| *job != jobs::UNKNOWN_JOB).max();
+        let job = job.filter(|_| self.format() >= FormatVersion::V8);
+        let Some(job) = job.or(newest.map(|it| it.job)) else { return };
+        self.jobs.take_job_id(&mut self.view, id, theirs, job);
         if self.format() >= FormatVersion::V6 {
             self.keys.take_jobs_of_versions(
                 &mut self.view,
@@ -213,13 +254,7 @@ impl State {
             if self.members.contains_key(&id) {
                 self.merge_lost_node(id, lost, base.node(id));
             } else {
-                self.members.add_later_node(
-                    &mut self.view,
-                    &self.recovery,
-                    id,
-                    theirs,
-                    self.evidence.last_serial(),
-                );
+                self.add_later_node(id, lost);
                 self.take_whole_node(id, lost);
                 let detail = format!("{}, {source}", theirs.name);
                 self.audit(CLUSTER_ACTOR, "node-join", About::Cluster, detail);
@@ -230,7 +265,7 @@ impl State {
     }
 
     fn merge_lost_node(&mut self, id: NodeId, lost: &ClusterView, base: NodeBaseline) {
-        let mine = self.view.nodes[&id].clone();
+        let mine = &self.view.nodes[&id];
         if lost.nodes[&id].incarnation != base.incarnation {
             self.members.note_replaced_disk(&self.view, id);
         }
@@ -240,12 +275,27 @@ impl State {
         if !has_started {
             self.members.take_pin(&mut self.view, id, lost.pins.get(&id));
         }
-        let known = base.dismissal.max(dismissal(&self.view, id));
+        self.take_dismissal(id, lost, base.dismissal, has_started);
+        if self.view.is_evicted(id) {
+            self.members.take_record(cx!(self), &self.recovery, id, lost);
+        }
+    }
+
+    /// Sends the node away as `lost` has, unless control has, or had by the order `before`.
+    fn take_dismissal(
+        &mut self,
+        id: NodeId,
+        lost: &ClusterView,
+        before: Option<Dismissal>,
+        has_started: bool,
+    ) {
+        let mine = self.view.nodes[&id].clone();
+        let known = before.max(dismissal(&self.view, id));
         let Some(order) = dismissal(lost, id).filter(|theirs| Some(*theirs) > known) else {
             return;
         };
         match mine.kind {
-            _ if self.view.is_evicted(id) => self.members.keep_out(id),
+            _ if self.view.is_evicted(id) => self.members.keep_out(cx!(self), id),
             // This voter may be one of the majority that control runs on, so an operator decides.
             NodeKind::KeyVoter => self.recovery.name_lost_eviction(cx!(self), id),
             NodeKind::KeyLearner => self.evict(CLUSTER_ACTOR, id),
@@ -260,7 +310,7 @@ impl State {
                     _ => ("evict", Reason::Evict),
                 };
                 self.audit(CLUSTER_ACTOR, action, About::Cluster, mine.name);
-                self.members.keep_out(id);
+                self.members.keep_out(cx!(self), id);
                 self.begin_departure(CLUSTER_ACTOR, id, reason);
             }
         }

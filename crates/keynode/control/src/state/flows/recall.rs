@@ -140,7 +140,14 @@ impl State {
                 return Ok(true);
             }
             Command::ChangeNode { order, node, change: NodeChange::Resume } => {
-                self.give_up_on(&order.actor, &self.view.members_meant_by(*node));
+                let disks = self.view.members_meant_by(*node);
+                // The operator means that the disk is gone, and not that the node is welcome.
+                let only_gives_up = disks.iter().any(|id| {
+                    self.recovery.awaits_disk_of(*id)
+                        && (self.members[id].stays_out || self.view.is_with_thief(*id))
+                });
+                self.give_up_on(&order.actor, &disks);
+                return Ok(only_gives_up && self.format() >= FormatVersion::V8);
             }
             Command::Administer(Administer {
                 change: Administration::AdoptAdmin { .. } | Administration::SkipRecovery(_),
@@ -248,7 +255,7 @@ impl State {
     pub(super) fn bar_unconfirmed(&mut self, id: NodeId) {
         let detail = format!("{}, which the restore lacked", self.view.nodes[&id].name);
         self.audit(CLUSTER_ACTOR, "evict", About::Cluster, detail);
-        self.members.keep_out(id);
+        self.members.keep_out(cx!(self), id);
         self.begin_departure(CLUSTER_ACTOR, id, Reason::Evict);
     }
 }

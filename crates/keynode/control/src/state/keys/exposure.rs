@@ -141,6 +141,9 @@ impl Keys {
             let record = tenant.versions.get(version).filter(|it| !it.is_revocation_undated)?;
             let act = record.revoked.as_ref()?;
             let earlier = act.incident.iter().filter_map(|it| it.leaked_at);
+            if let Some(reported) = act.leak_reported_at {
+                return Some((false, earlier.fold(reported, Timestamp::min)));
+            }
             let time = earlier.chain(record.revoked_for_gateways).fold(act.time, Timestamp::min);
             // A prune's time counts only until a leak joins its job.
             Some((record.is_pruned, time))
@@ -161,6 +164,10 @@ impl Keys {
         saved: SavedList,
     ) {
         view.tenant_mut(id).exposure = saved.exposure;
+        let is_published = view.format >= FormatVersion::V8;
+        for (version, history) in &mut view.tenant_mut(id).history {
+            history.is_exposing = is_published && saved.exposing_versions.contains(version);
+        }
         self.record_mut(id).exposing_versions = saved.exposing_versions;
     }
 }

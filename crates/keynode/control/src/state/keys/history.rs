@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use keyfall_proto::view::{Act, ClusterView, KeyEnd, KeyHistory, KeyState, changes};
-use keyfall_types::{FormatVersion, Revision, TenantId};
+use keyfall_types::{FormatVersion, KeyVersion, Revision, TenantId};
 
 use super::{Keys, TenantRecord, VersionRecord};
 use crate::state::{Backups, Destroyed};
@@ -19,13 +19,15 @@ const VERSIONS_SINCE_BACKUP: usize = 256;
 const UNKNOWN_ACTOR: &str = "unknown";
 
 impl VersionRecord {
-    fn history(&self) -> KeyHistory {
-        let Self { fingerprint, job, .. } = *self;
+    fn history(&self, format: FormatVersion, is_exposing: bool) -> KeyHistory {
+        let Self { fingerprint, job, made_after, .. } = *self;
         KeyHistory {
             created_at: (!self.is_creation_undated).then_some(self.created_at),
             revoked: self.revoked.clone().filter(|_| !self.is_revocation_undated),
             destroyed: self.destroyed_at.map(|time| KeyEnd { fingerprint, time }),
             job,
+            made_after: made_after.filter(|_| format >= FormatVersion::V8),
+            is_exposing: is_exposing && format >= FormatVersion::V8,
         }
     }
 }
@@ -51,7 +53,8 @@ impl Keys {
             unsaved.filter(|(_, it)| it.destroyed_at.is_some()).map(|(version, _)| *version);
         let kept = latest.chain(unsaved.take(VERSIONS_SINCE_BACKUP));
         let history = kept.chain(tenant.revoked_versions()).map(|version| {
-            let mut history = versions[&version].history();
+            let is_exposing = self.tenants[&id].exposing_versions.contains(&version);
+            let mut history = versions[&version].history(view.format, is_exposing);
             history.destroyed.take_if(|_| view.format < FormatVersion::V6);
             (version, history)
         });
@@ -120,6 +123,7 @@ impl Keys {
         }
         for (id, theirs) in later.iter().flat_map(|it| &it.tenants) {
             for (version, history) in &theirs.history {
+                self.take_age(view, *id, *version, history);
                 let record = self.tenants.get(id).and_then(|it| it.versions.get(version));
                 // A destroyed version keeps its facts, since its certificate must not change.
                 let is_live = view.key_state(*id, *version) != Some(KeyState::Destroyed);
@@ -140,6 +144,22 @@ impl Keys {
             if self.tenants.get(id) != before.get(id) {
                 self.publish_history(view, backups, *id);
             }
+        }
+    }
+
+    /// An earlier restore may have recalled the version, which is then older than this backup.
+    fn take_age(
+        &mut self,
+        view: &ClusterView,
+        id: TenantId,
+        version: KeyVersion,
+        theirs: &KeyHistory,
+    ) {
+        let is_live = view.tenants.get(&id).is_some_and(|it| it.live_keys.contains_key(&version));
+        if let Some(made_after) = theirs.made_after.filter(|_| is_live)
+            && made_after < self.tenants[&id].versions[&version].made_no_earlier()
+        {
+            self.record_mut(id).versions[&version].made_after = Some(made_after);
         }
     }
 
@@ -167,9 +187,10 @@ impl Keys {
             return;
         }
         for version in &facts.versions {
+            let is_exposing = self.tenants[&facts.tenant].exposing_versions.contains(version);
             let record = &mut self.record_mut(facts.tenant).versions[version];
             record.job = Some(facts.job);
-            let history = record.history();
+            let history = record.history(view.format, is_exposing);
             view.tenant_mut(facts.tenant).history.entry(*version).and_modify(|it| *it = history);
         }
     }

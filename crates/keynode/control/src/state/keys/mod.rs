@@ -29,7 +29,7 @@ pub(super) use self::cluster_keys::ClusterKeyRecord;
 pub use self::deletion::DeletionStep;
 pub(super) use self::recall::{is_emptied, is_unidentified, take_tenant, traced_keys};
 pub(super) use self::routine_jobs::rank_as_routine;
-pub(super) use self::settings::{change_tenants, take_late_suspensions};
+pub(super) use self::settings::{change_tenants, take_late_limits};
 pub(super) use self::versions::retired_among;
 use super::invalid;
 use super::stored::Stored;

@@ -36,31 +36,29 @@ impl Keys {
         backups: &Backups,
         id: TenantId,
         theirs: &Tenant,
-        newest: &Exposure,
+        newest: Option<&Exposure>,
     ) {
-        let told = |version: KeyVersion| match theirs.history.get(&version) {
-            Some(history) if history.job.is_some() => history.job,
-            _ => theirs
-                .job
-                .filter(|_| theirs.revoked_versions().any(|it| it == version))
-                .map(|it| it.id),
-        };
+        let (told, listed) = (|version| theirs.job_of(version), newest.map(|it| it.job));
         for version in view.tenants[&id].clone().revoked_versions() {
+            let of_list = newest.filter(|it| self.was_revoked_for(it, id, theirs, version));
             let job = told(version)
                 .or(self.tenants[&id].versions[&version].job)
                 .filter(|job| *job != UNKNOWN_JOB)
-                .or(self.was_revoked_for(newest, id, theirs, version).then_some(newest.job));
+                .or(of_list.map(|it| it.job));
             let record = self.record_mut(id);
             record.versions[&version].job = Some(job.unwrap_or(UNKNOWN_JOB));
-            if job.is_some_and(|job| job != newest.job) {
+            if job.is_some() && job != listed {
                 record.exposing_versions.remove(&version);
             }
         }
         if jobs.contains_key(&id) {
             self.publish_history(view, backups, id);
         }
+        let Some(newest) = newest else { return };
         // The revocations of these versions say from when on a read counts as exposed.
-        let exposing = theirs.history.keys().copied().filter(|it| told(*it) == Some(newest.job));
+        let exposing = theirs.history.iter();
+        let exposing = exposing.filter(|(version, it)| it.is_exposing || told(**version) == listed);
+        let exposing = exposing.map(|(version, _)| *version);
         for version in exposing.chain([newest.through]) {
             if !self.tenants[&id].exposing_versions.contains(&version) {
                 self.record_mut(id).exposing_versions.insert(version);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::{ClusterView, Tenant};
-use keyfall_types::{KeyVersion, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, KeyVersion, TenantId, Timestamp};
 
 use super::{Keys, thefts};
 use crate::state::audit::About;
@@ -48,11 +48,20 @@ impl Keys {
     }
 
     /// Makes the tenant's routine job answer a leak. Any revocation but a routine one does that.
-    pub(super) fn end_routine(&mut self, cx: &mut Context, actor: &str, id: TenantId) {
+    pub(super) fn end_routine(&mut self, cx: &mut Context, order: &Order, id: TenantId) {
         for version in Vec::from_iter(cx.view.tenants[&id].revoked_versions()) {
             if self.was_revoked_by_routine(id, version) {
                 self.mark_routine(id, version, false);
-                cx.audit(actor, "end-routine", About::Key(id, version), "it counts as leaked");
+                let mut detail = String::from("it counts as leaked");
+                if let Some(act) = &mut self.record_mut(id).versions[&version].revoked
+                    && cx.view.format >= FormatVersion::V8
+                {
+                    let now = cx.clock.time_if_leader_is_ahead(cx.view).unwrap_or(cx.clock.now());
+                    act.leak_reported_at = Some(now);
+                    act.incident = order.incident.clone().or(act.incident.take());
+                    detail.extend(order.incident.as_ref().map(ToString::to_string));
+                }
+                cx.audit(&order.actor, "end-routine", About::Key(id, version), detail);
             }
         }
     }
@@ -69,10 +78,12 @@ impl Keys {
             let versions = Vec::from_iter(cx.view.tenants[&id].revoked_versions());
             for &version in &versions {
                 let theirs = later.tenants.get(&id).and_then(|it| it.history.get(&version));
-                let has_leaked =
-                    theirs.and_then(|it| it.revoked.as_ref()).is_some_and(|it| !it.is_routine);
-                if has_leaked && self.was_revoked_by_routine(id, version) {
+                let leak = theirs.and_then(|it| it.revoked.as_ref()).filter(|it| !it.is_routine);
+                if let Some(leak) = leak.filter(|_| self.was_revoked_by_routine(id, version)) {
                     self.mark_routine(id, version, false);
+                    if leak.leak_reported_at.is_some() {
+                        self.record_mut(id).versions[&version].revoked = Some(leak.clone());
+                    }
                     self.publish_history(cx.view, backups, id);
                 }
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::{Order, TenantChange};
 use keyfall_proto::quota::{Quota, Usage};
-use keyfall_proto::view::ClusterView;
+use keyfall_proto::view::{ClusterView, Succession};
 use keyfall_types::{FormatVersion, TenantId, duration};
 
 use super::{Keys, check_tenant};
@@ -107,18 +107,46 @@ pub(in crate::state) fn change_tenants(
     Ok(())
 }
 
-/// Takes suspensions and paused rules from a disk that is heard after the others have started. Such a disk's word
-/// can only take a right away.
-pub(in crate::state) fn take_late_suspensions(cx: &mut Context, later: &ClusterView, source: &str) {
-    for (id, theirs) in &later.tenants {
-        if theirs.is_suspended && cx.view.tenants.get(id).is_some_and(|it| !it.is_suspended) {
-            cx.audit(CLUSTER_ACTOR, "suspend-tenant", About::Tenant(*id), source);
-            cx.view.tenant_mut(*id).is_suspended = true;
+/// Takes the tenants' rules from a disk that is heard after the others have started. Such a disk's
+/// word can only make them stricter.
+pub(in crate::state) fn take_late_limits(cx: &mut Context, later: &ClusterView, source: &str) {
+    for (&id, theirs) in &later.tenants {
+        let Some(mine) = cx.view.tenants.get(&id).cloned() else { continue };
+        let about = About::Tenant(id);
+        if theirs.is_suspended && !mine.is_suspended {
+            cx.audit(CLUSTER_ACTOR, "suspend-tenant", about, source);
+            cx.view.tenant_mut(id).is_suspended = true;
         }
-        if theirs.are_rules_paused && cx.view.tenants.get(id).is_some_and(|it| !it.are_rules_paused)
-        {
-            cx.audit(CLUSTER_ACTOR, "pause-rules", About::Tenant(*id), source);
-            cx.view.tenant_mut(*id).are_rules_paused = true;
+        if theirs.are_rules_paused && !mine.are_rules_paused {
+            cx.audit(CLUSTER_ACTOR, "pause-rules", about, source);
+            cx.view.tenant_mut(id).are_rules_paused = true;
+        }
+        if cx.view.format < FormatVersion::V8 {
+            continue;
+        }
+        let shorter = |theirs: Option<Duration>, mine: Option<Duration>| {
+            theirs.filter(|time| mine.is_none_or(|mine| *time < mine))
+        };
+        let detail = |time| format!("{}, {source}", duration::format(time));
+        if let Some(most) = shorter(theirs.max_retention, mine.max_retention) {
+            cx.audit(CLUSTER_ACTOR, "set-max-retention", about, detail(most));
+            cx.view.tenant_mut(id).max_retention = Some(most);
+        }
+        if let Some(age) = shorter(theirs.rekey_after, mine.rekey_after) {
+            cx.audit(CLUSTER_ACTOR, "schedule-rekey", about, detail(age));
+            cx.view.tenant_mut(id).rekey_after = Some(age);
+        }
+        for (key, overlap) in &theirs.successions {
+            let known = mine.successions.get(key);
+            if cx.view.access_keys.contains_key(key)
+                && known.is_none_or(|it| overlap.ends_at < it.ends_at)
+            {
+                let detail = format!("{key} ends at {}, {source}", overlap.ends_at);
+                cx.audit(CLUSTER_ACTOR, "rotate-access-key", about, detail);
+                let (ends_at, steady_end) = (overlap.ends_at, overlap.steady_end);
+                let merged = Succession { ends_at, steady_end, ..known.unwrap_or(overlap).clone() };
+                cx.view.tenant_mut(id).successions.insert(key.clone(), merged);
+            }
         }
     }
 }

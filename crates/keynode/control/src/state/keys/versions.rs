@@ -178,7 +178,7 @@ impl Keys {
         chosen: &[KeyVersion],
         fresh: FreshKey,
     ) {
-        self.end_routine(cx, &order.actor, id);
+        self.end_routine(cx, order, id);
         let live = cx.view.tenants[&id].live_keys.iter().filter(|(_, key)| !key.revoked);
         let (revoked, kept): (Vec<_>, Vec<_>) = live
             .map(|(version, _)| *version)

@@ -65,9 +65,10 @@ impl Members {
         let node = cx.view.nodes[&id].clone();
         cx.audit(actor, "abandon", About::Cluster, node.name);
         cx.change_condition(id, |condition| condition.abandoned = true);
+        self.keep_out(cx, id);
         let record = &mut self.records[&id];
         // The node may only be cut off, and must get no lease when the link is mended.
-        (record.closed, record.stays_out) = (true, true);
+        record.closed = true;
         record.former_disks.forbid_resuming();
         true
     }

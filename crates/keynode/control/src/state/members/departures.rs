@@ -159,10 +159,21 @@ impl Members {
             incidents::note_return_of_stolen(cx, actor, id);
         }
         incidents::note_return_in_format_7(cx.view, id);
-        let record = &mut self.records[&id];
-        record.stays_out = false;
+        self.let_back(cx, id);
+        self.end_departure(cx, recovery, surveys, id);
+        Ok(())
+    }
+
+    /// Makes the node a member again, unless it must first erase its disk.
+    pub(super) fn end_departure(
+        &mut self,
+        cx: &mut Context,
+        recovery: &Recovery,
+        surveys: &mut Surveys,
+        id: NodeId,
+    ) {
         if let Some(DepartureStage::Verifying(survey)) =
-            record.departure.take().map(|old| old.stage)
+            self.records[&id].departure.take().map(|old| old.stage)
         {
             surveys.end_survey(cx.view, survey);
         }
@@ -171,14 +182,13 @@ impl Members {
             self.readmit(cx, id);
         }
         self.publish_exit(cx, id);
-        Ok(())
     }
 
     /// Makes the node a member, and counts its outage from now. Otherwise the outage that it was
     /// evicted for would evict it again, unless a renewal came first.
     fn readmit(&mut self, cx: &mut Context, id: NodeId) {
         if cx.view.is_evicted(id) && incidents::is_word_void(cx.view, id) {
-            return self.keep_out(id);
+            return self.keep_out(cx, id);
         }
         if cx.view.format >= FormatVersion::V6 && cx.view.is_evicted(id) {
             let record = &mut self.records[&id];
@@ -231,6 +241,9 @@ impl Members {
             cx.change_condition(id, |it| (it.has_erased_copies, it.was_drained) = marks);
             self.publish_former_disks(cx, id);
         }
+        if cx.view.format >= FormatVersion::V8 && cx.view.is_storage(id) {
+            cx.change_condition(id, |it| it.unerased_since = self.records[&id].unerased_since);
+        }
     }
 
     pub fn check_catalogs_erased(
@@ -271,8 +284,17 @@ impl Members {
     }
 
     /// An operator has sent the node away, so only an operator makes it a member again.
-    pub(in crate::state) fn keep_out(&mut self, id: NodeId) {
+    pub(in crate::state) fn keep_out(&mut self, cx: &mut Context, id: NodeId) {
         self.records[&id].stays_out = true;
+        self.publish_record(cx, id);
+    }
+
+    fn let_back(&mut self, cx: &mut Context, id: NodeId) {
+        let record = &mut self.records[&id];
+        if std::mem::take(&mut record.stays_out) && cx.view.format >= FormatVersion::V8 {
+            record.let_back_at = cx.view.next_revision();
+        }
+        self.publish_record(cx, id);
     }
 
     /// An operator's `node resume`, which also accepts the disk and the folders that the node has now.
@@ -312,8 +334,8 @@ impl Members {
         if !incidents::is_kept_out_as_stolen(cx.view, id) {
             incidents::note_return_of_stolen(cx, actor, id);
         }
+        self.let_back(cx, id);
         let record = &mut self.records[&id];
-        record.stays_out = false;
         // A start that has reported its erasure already would not report it again.
         record.closed |= cx.view.is_evicted(id) && record.unerased_since.is_none();
         if record.departure.is_some() {
@@ -330,7 +352,9 @@ impl Members {
     ) -> bool {
         self.records[&id].was_drained &= !change.evicts();
         self.publish_exit(cx, id);
-        !std::mem::replace(&mut self.records[&id].stays_out, true)
+        let could_rejoin = !self.records[&id].stays_out;
+        self.keep_out(cx, id);
+        could_rejoin
     }
 
     /// Marks the node as leaving. A departure that is under way keeps its progress.

@@ -175,6 +175,7 @@ impl Members {
             Some(KmsUse::Leaves) => record.needs_kms = false,
             Some(KmsUse::None) | None => {}
         }
+        self.publish_record(cx, id);
         self.note_root_at_upgrade(cx, id);
         if !cx.view.is_up(id) {
             cx.view.nodes[&id].up = true;

@@ -75,7 +75,8 @@ impl Members {
     }
 }
 
-/// What control knows of a node beyond the view.
+/// What control knows of a node beyond the view. [`Members::take_record`] says what a restore does
+/// with each field.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
     /// The highest counter that the present incarnation has sent.
@@ -171,6 +172,9 @@ pub struct NodeRecord {
     /// It has stopped cleanly, and no start since has opened its catalog's log.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub(super) has_unspent_stop: bool,
+    /// When an operator last ended `stays_out`. A disk that remembers an earlier view cannot undo that.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub(super) let_back_at: Revision,
 }
 
 impl Members {

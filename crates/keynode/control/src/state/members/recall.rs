@@ -1,11 +1,11 @@
 //! What a restored control takes from a later view about each node and its disks.
 
 use keyfall_proto::settings::Founder;
-use keyfall_proto::view::{ClusterView, Condition, Node, NodeKind};
+use keyfall_proto::view::{ClusterView, Condition, Membership, Node, NodeKind};
 use keyfall_types::{DiskCounter, FormatVersion, Incarnation, NodeId, Revision, Start};
 
-use super::Members;
 use super::departures::Reason;
+use super::{Members, NodeRecord};
 use crate::state::context::Context;
 use crate::state::{CLUSTER_ACTOR, Recovery, Surveys};
 
@@ -32,6 +32,114 @@ impl Members {
         view.format >= FormatVersion::V3
             && former.any_since(Revision(recovery.least_start().0))
             && self.awaits_earlier_disk(view, node)
+    }
+
+    /// Puts in the view what only the node's record would know, so that a restore learns it.
+    pub(in crate::state) fn publish_record(&self, cx: &mut Context, id: NodeId) {
+        let NodeRecord { stays_out, needs_kms, .. } = self.records[&id];
+        let known = cx.view.condition(id);
+        if (known.stays_out, known.needs_kms) != (stays_out, needs_kms)
+            && cx.view.format >= FormatVersion::V8
+        {
+            cx.change_condition(id, |it| (it.stays_out, it.needs_kms) = (stays_out, needs_kms));
+        }
+    }
+
+    /// Adds to the node's record what a later view holds against the node. This only takes rights
+    /// away, so it is safe at any time.
+    pub(in crate::state) fn take_record(
+        &mut self,
+        cx: &mut Context,
+        recovery: &Recovery,
+        id: NodeId,
+        later: &ClusterView,
+    ) {
+        if cx.view.format < FormatVersion::V8 {
+            return;
+        }
+        let is_sent_away = cx.view.is_storage(id) && self.is_sent_away_in(cx.view, later, id);
+        // A new field of the record does not compile until it is in one of these classes.
+        let NodeRecord {
+            // These are taken here.
+            stays_out,
+            needs_kms,
+            tokens,
+            disk_replaced,
+            // These follow from the later view's membership, condition and incarnation, in the
+            // other functions of this file.
+            departure: _,
+            unerased_since: _,
+            evicted_at: _,
+            was_drained: _,
+            former_disks: _,
+            counter: _,
+            renamed_after: _,
+            // These count as unknown after a restore, which is their strictest value.
+            closed: _,
+            stopped_cleanly: _,
+            has_unspent_stop: _,
+            former_groups: _,
+            told_known_keys: _,
+            joined: _,
+            service: _,
+            // The node says these again, or control judges them again, as it starts and renews.
+            keys: _,
+            standing: _,
+            capacity_bytes: _,
+            fenced: _,
+            stored_view: _,
+            is_outdated: _,
+            misplaced: _,
+            // These are the restored control's own counts and timers.
+            renewals: _,
+            registration: _,
+            unfit_since: _,
+            refilling_since: _,
+            interrupted_at: _,
+            lapsed_at: _,
+            crashes: _,
+            left_disk_behind: _,
+            let_back_at: _,
+            added_at,
+            // No format since 2 uses these.
+            ranges_to_mend: _,
+            slower_by_percent: _,
+        } = &mut self.records[&id];
+        *stays_out |= is_sent_away;
+        *needs_kms |= later.condition(id).needs_kms;
+        if later.nodes[&id].kind == NodeKind::KeyVoter && !recovery.recalls_lost_end() {
+            let spent = later.pins.get(&id).into_iter().flat_map(|pin| &pin.used_tokens);
+            spent.for_each(|deadline| tokens.note_spent(*deadline));
+            // The backup lacks this voter, so it has joined as a new one. But it had another disk.
+            if later.nodes[&id].start > Start(0) && Some(*added_at) > recovery.restored_revision() {
+                disk_replaced.get_or_insert(cx.view.next_revision());
+            }
+        }
+        self.publish_record(cx, id);
+        self.publish_former_disks(cx, id);
+    }
+
+    /// Whether an operator had sent the node away by `later`, and none has let it back since in
+    /// the knowledge of that. Views before format 8 do not say who evicted a node.
+    pub(in crate::state) fn is_sent_away_in(
+        &self,
+        view: &ClusterView,
+        later: &ClusterView,
+        id: NodeId,
+    ) -> bool {
+        let theirs = later.condition(id);
+        let stays_out = match later.format >= FormatVersion::V8 {
+            true => theirs.stays_out,
+            false => later.is_denied_keys(id) || theirs.draining,
+        };
+        stays_out && (self.records[&id].let_back_at <= later.revision || view.is_with_thief(id))
+    }
+
+    /// Forgets that the backup keeps this storage node out, so that a later view alone decides.
+    pub(in crate::state) fn forget_dismissal(&mut self, cx: &mut Context, id: NodeId) {
+        let record = &mut self.records[&id];
+        (record.stays_out, record.let_back_at) = Default::default();
+        self.publish_record(cx, id);
     }
 
     /// Takes from a later view whether an evicted storage node was drained, and whether
@@ -61,6 +169,8 @@ impl Members {
             if later.format >= FormatVersion::V6 {
                 record.was_drained = theirs.was_drained;
             }
+            let evicted_at = theirs.unerased_since.min(Some(revision));
+            record.unerased_since = evicted_at.or(record.unerased_since);
         }
         self.publish_exit(cx, id);
     }
@@ -131,6 +241,10 @@ impl Members {
         if mine.incarnation != theirs.incarnation {
             record.former_disks.take_up(mine.incarnation, theirs.incarnation);
             record.counter = DiskCounter(0);
+            // An evicted node that has started may have been a member again, with later keys.
+            if view.format >= FormatVersion::V8 && later.format < FormatVersion::V8 {
+                record.unerased_since = record.unerased_since.and(Some(revision));
+            }
             // A later view says whether the new incarnation is on another disk.
             if later.format < FormatVersion::V6 {
                 record.disk_replaced = Some(revision);
@@ -189,6 +303,7 @@ impl Members {
             // Groups may have moved to this node since the backup.
             record.former_groups = None;
             self.publish_former_disks(cx, id);
+            self.publish_record(cx, id);
         }
         self.outdate_pins(cx);
     }
@@ -221,7 +336,13 @@ impl Members {
         id: NodeId,
     ) {
         self.records[&id].unerased_since = None;
-        _ = self.resume(cx, recovery, surveys, CLUSTER_ACTOR, id);
+        if cx.view.format >= FormatVersion::V8 {
+            // It is a member whatever is held against it, since groups may count on it.
+            cx.view.nodes[&id].membership = Membership::Member;
+            self.end_departure(cx, recovery, surveys, id);
+        } else {
+            _ = self.resume(cx, recovery, surveys, CLUSTER_ACTOR, id);
+        }
     }
 
     /// The node has told a restored control of all the keys that its disk knows.
@@ -241,8 +362,10 @@ impl Members {
 pub(in crate::state) fn take_condition(cx: &mut Context, id: NodeId, later: &ClusterView) {
     if cx.view.format >= FormatVersion::V5 {
         cx.change_condition(id, |mine| {
-            let Condition { barred, draining, .. } = *mine;
-            *mine = Condition { barred, draining, ..later.condition(id).lasting() };
+            // These follow the node's record.
+            let Condition { barred, draining, stays_out, needs_kms, .. } = *mine;
+            let theirs = later.condition(id).lasting();
+            *mine = Condition { barred, draining, stays_out, needs_kms, ..theirs };
         });
     }
 }

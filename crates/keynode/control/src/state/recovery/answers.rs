@@ -167,6 +167,10 @@ impl Recovery {
         is_first
     }
 
+    pub(in crate::state) fn awaits_disk_of(&self, node: NodeId) -> bool {
+        self.recall.iter().any(|it| it.awaited.contains_key(&node))
+    }
+
     pub(in crate::state) fn note_newest_view(&mut self, revision: Revision) {
         self.recall_mut().newest = revision;
     }

@@ -124,7 +124,7 @@ impl Recovery {
     }
 
     fn awaits_lost_view_of(&self, node: NodeId) -> bool {
-        self.recalls_lost_end() && self.recall.iter().any(|it| it.awaited.contains_key(&node))
+        self.recalls_lost_end() && self.awaits_disk_of(node)
     }
 
     /// The storage nodes that may yet show a forgotten view.

@@ -1,0 +1,23 @@
+//! A node that was stolen stays so through a restore.
+
+use keyfall_control::state::Command;
+use keyfall_member::Memory;
+use keyfall_proto::operator::{Administer, Administration, NodeChange};
+use keyfall_proto::view::Stolen;
+use keyfall_types::NodeId;
+
+use crate::world::{World, order};
+
+#[test]
+fn giving_up_a_stolen_nodes_disk_succeeds_and_does_not_welcome_the_node() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    let change = Administration::OpenIncident(Stolen::StorageNode(NodeId(13)));
+    world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+    let last = Memory::of(world.state.view.clone());
+    world.lose_control(&backup);
+    [11, 12].into_iter().for_each(|id| world.answer(id, last.clone()));
+    world.change_node(13, NodeChange::Resume).unwrap();
+    assert!(!world.state.view.awaits_disks() && world.state.view.is_with_thief(NodeId(13)));
+    assert!(world.change_node(13, NodeChange::Resume).is_err());
+}
