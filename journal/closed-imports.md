@@ -13,7 +13,7 @@
 | A run that is under way at `--open` | Each version says that its bucket must still be importing, and the range checks it | A check at the start of the run |
 | A move that is under way at the upgrade | Its next run closes the bucket. The deletes that format 6 noted still count | Leaving it open, which for a standby is for ever |
 
-**What could not be deleted.** The early deletes, the dates of cleared keys and `note_removal` decide what a logged command of format 6 does, and a cluster runs that format beside 0.3.0 during an upgrade. In format 7 this release's command reaches none of them, except for dates that format 6 left. They go with format 6. Their tests on processes are gone, since no cluster that a test founds can reach them, and their tests of the state machine stay.
+**What could not be deleted.** The early deletes, the dates of cleared keys and `note_removal` decide what a logged command of format 6 does, so the ranges keep them for replay. No command reaches them any more, except for dates that format 6 left. Their tests on processes are gone, since no cluster that a test founds can reach them, and their tests of the state machine stay.
 
 **Cost.** One request and one small row for each version that a run names as deleted. A trial's bucket needs `--open` before it can be emptied, and so does a standby before it takes writes. A plain delete of a named object removes that object only: if the source has meanwhile written the key again, the next run copies that write, whoever sent the delete.
 

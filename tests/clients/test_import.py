@@ -252,6 +252,7 @@ def test_verify_finds_bytes_that_differ_behind_the_same_etag(minio: Minio, tenan
         "x-amz-keyfall-import-version-id": "null",
         "x-amz-keyfall-import-modified": str(int(head["LastModified"].timestamp() * 1000)),
         "x-amz-keyfall-import-etag": head["ETag"].strip('"'),
+        "x-amz-keyfall-import-undelete": "true",
     }
     tenant.client().create_bucket(Bucket=source.name)
     forgery = ("PUT", f"/{source.name}/a", origin, bytes(1000))

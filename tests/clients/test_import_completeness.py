@@ -5,6 +5,7 @@ from __future__ import annotations
 import http.client
 import json
 import os
+import re
 import shutil
 import threading
 from collections import Counter
@@ -18,10 +19,11 @@ from typing import Any
 
 import pytest
 
+import raw
 import seaweedfs
 from cluster import MIB, Cluster, Tenant, eventually, refused, run
 from minio import KEYS, PASSWORD, USER, Minio, open_buckets
-from source_buckets import HELD, Source, retained
+from source_buckets import HELD, Source, contents, retained
 
 
 @pytest.fixture(scope="module")
@@ -301,7 +303,7 @@ def test_a_source_without_tags_gives_objects_none(minio: Minio, tenant: Tenant) 
 
 def test_only_the_part_that_failed_is_fetched_again(minio: Minio, tenant: Tenant) -> None:
     source, asked = Source(minio, locked=False), Counter[str]()
-    source.put_parts("parts", [5 * MIB, 7])
+    source.put_parts("parts", [5 * MIB, 5 * MIB, 7])
 
     def meddle(request: BaseHTTPRequestHandler) -> bool:
         """Each request for a part is refused once."""
@@ -312,7 +314,7 @@ def test_only_the_part_that_failed_is_fetched_again(minio: Minio, tenant: Tenant
     with meddling(minio, meddle) as proxy:
         assert proxy.run_import(tenant, source.option)[1] == []
 
-    assert [count for part, count in asked.items() if part] == [2] * 4
+    assert [count for part, count in asked.items() if part] == [2] * 5
     source.assert_same_in(tenant)
 
 
@@ -725,3 +727,186 @@ def test_a_history_that_seaweedfs_cuts_short_arrives_whole(weed: Minio, tenant: 
     counts, problems = weed.run_import(tenant, source.option)
 
     assert (problems, counts["versions_copied"]) == ([], 1020)
+
+
+def from_keyfall(source: Tenant) -> tuple[Minio, dict[str, str]]:
+    keys = dict(zip(KEYS, (source.access_key, source.secret_key), strict=True))
+    return Minio(source.url, source.client()), keys
+
+
+def settings_of(tenant: Tenant, bucket: str) -> list[bytes | int]:
+    kinds = "versioning object-lock tagging cors lifecycle publicAccessBlock ownershipControls"
+    replies = (raw.send_signed(tenant, "GET", f"/{bucket}?{kind}=") for kind in kinds.split())
+    return [it.body if it.status == 200 else it.status for it in replies]
+
+
+def with_every_setting(store: Minio) -> Source:
+    source = Source(store, locked=True)
+    s3, where = source.s3, dict[str, Any](Bucket=source.name)
+    default = {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}
+    lock: Any = {"ObjectLockEnabled": "Enabled", "Rule": default}
+    s3.put_object_lock_configuration(**where, ObjectLockConfiguration=lock)
+    s3.put_bucket_tagging(**where, Tagging={"TagSet": [{"Key": "a", "Value": "1"}]})
+    cors: Any = {"CORSRules": [{"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}]}
+    s3.put_bucket_cors(**where, CORSConfiguration=cors)
+    s3.put_public_access_block(**where, PublicAccessBlockConfiguration={"BlockPublicAcls": False})
+    owner: Any = {"Rules": [{"ObjectOwnership": "BucketOwnerEnforced"}]}
+    s3.put_bucket_ownership_controls(**where, OwnershipControls=owner)
+    expire_after(source, 9)
+    return source
+
+
+def test_every_setting_arrives_but_in_an_open_bucket_only_with_undelete(tenant: Tenant) -> None:
+    store, env = from_keyfall(tenant)
+    source, new, live = with_every_setting(store), *(tenant.cluster.new_tenant() for _ in range(2))
+    live.client().create_bucket(Bucket=source.name)
+    before, wanted = settings_of(live, source.name), settings_of(tenant, source.name)
+
+    assert store.run_import(new, "--final", env=env)[1] == []
+    _, problems = store.run_import(live, "--final", env=env)
+
+    assert (settings_of(new, source.name), settings_of(live, source.name)) == (wanted, before)
+    assert ["`--undelete`" in it["problem"] for it in problems] == [True] * len(wanted)
+    assert store.run_import(live, "--final", "--undelete", env=env)[1] == []
+    assert settings_of(live, source.name) == wanted
+
+
+@pytest.mark.parametrize("is_under_way", [False, True])
+def test_a_run_changes_no_tag_lock_or_setting_once_the_bucket_is_open(
+    minio: Minio, tenant: Tenant, *, is_under_way: bool
+) -> None:
+    source, s3 = Source(minio, locked=True), tenant.client()
+    version = source.put("a")
+    minio.run_import(tenant, source.option)
+    tags: Any = {"TagSet": [{"Key": "k", "Value": "v"}]}
+    source.s3.put_bucket_tagging(Bucket=source.name, Tagging=tags)
+    source.s3.put_object_tagging(**version, Tagging=tags)
+    source.s3.put_object_legal_hold(**version, LegalHold={"Status": "ON"})
+    before = contents(s3, source.name), settings_of(tenant, source.name)
+
+    def open_at_a_read(path: str) -> None:
+        if f"/{source.name}/a" in path:
+            open_buckets(tenant, source.option)
+
+    if not is_under_way:
+        open_buckets(tenant, source.option)
+    with altered(minio, open_at_a_read) as proxy:
+        counts, problems = proxy.run_import(tenant, source.option)
+
+    assert (contents(s3, source.name), settings_of(tenant, source.name)) == before
+    assert ([it["key"] for it in problems], counts["closed"]) == (["a", None], [])
+    assert minio.run_import(tenant, source.option, "--undelete")[1] == []
+    source.assert_same_in(tenant)
+
+
+def test_a_killed_runs_upload_ends_with_the_move_and_a_clients_stays(
+    minio: Minio, tenant: Tenant
+) -> None:
+    s3 = tenant.client()
+    s3.create_bucket(Bucket="own")
+    s3.create_multipart_upload(Bucket="own", Key="a")
+
+    def uploads(bucket: str) -> int:
+        return len(s3.list_multipart_uploads(Bucket=bucket).get("Uploads", []))
+
+    def kill_a_run(source: Source) -> None:
+        def is_busy(request: BaseHTTPRequestHandler) -> bool:
+            return "Range" in request.headers and refuse(request, 503, "SlowDown")
+
+        source.put_parts("a b+c", [7])
+        with meddling(minio, is_busy) as proxy, proxy.begin_import(tenant, source.option) as killed:
+            eventually(lambda: source.name in str(s3.list_buckets()) and uploads(source.name) == 1)
+            killed.kill()
+        source.delete("a b+c")
+
+    finished, opened = Source(minio, locked=False), Source(minio, locked=False)
+    kill_a_run(finished)
+    kill_a_run(opened)
+
+    assert minio.run_import(tenant, finished.option, "--final")[1] == []
+    assert uploads(finished.name) == 0
+    open_buckets(tenant)
+    assert (uploads(opened.name), uploads("own")) == (0, 1)
+
+
+def test_the_parts_of_an_object_add_up_though_the_source_does_not_tell_them(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source, s3 = Source(minio, locked=False), tenant.client()
+    source.put_parts("parts", [5 * MIB, 7])
+
+    def lacks_parts(request: BaseHTTPRequestHandler) -> bool:
+        return "partNumber" in request.path and refuse(request, 501, "NotImplemented")
+
+    with meddling(minio, lacks_parts) as proxy:
+        assert proxy.run_import(tenant, source.option)[1] == []
+
+    part = s3.head_object(Bucket=source.name, Key="parts", PartNumber=1)
+    assert (part["PartsCount"], part["ContentLength"]) == (1, 5 * MIB + 7)
+    [line] = minio.run_import(tenant, source.option, "--verify")[1]
+    assert line["problem"].startswith("its parts differ")
+    assert minio.run_import(tenant, source.option, "--verify", "--without=parts")[1] == []
+    s3.delete_object(Bucket=source.name, Key="parts")
+    assert minio.run_import(tenant, source.option, "--verify", "--undelete")[1] == []
+    assert s3.head_object(Bucket=source.name, Key="parts", PartNumber=2)["ContentLength"] == 7
+
+
+def ids_in(listing: bytes) -> list[bytes]:
+    return re.findall(rb"<VersionId>(.*?)<", listing)
+
+
+@pytest.mark.parametrize("lists_apart", [False, True])
+def test_versions_keep_their_order_whatever_their_dates(
+    tenant: Tenant, *, lists_apart: bool
+) -> None:
+    (store, env), other = from_keyfall(tenant), tenant.cluster.new_tenant()
+    source = Source(store, locked=True)
+    if lists_apart:
+        source.put("a")
+    source.delete("a")
+    source.put("a")
+    source.put("a")
+
+    def listing(of: Tenant, path: str = f"/{source.name}?versions=") -> bytes:
+        return raw.send_signed(of, "GET", path).body
+
+    def after_a_step_of_the_clock(path: str) -> bytes | None:
+        if "versions" not in path:
+            return None
+        page = listing(tenant, path)
+        for marker in re.findall(rb"<DeleteMarker>.*?</DeleteMarker>", page):
+            later = re.sub(rb"<LastModified>\d+", b"<LastModified>2099", marker)
+            page = page.replace(marker, b"").replace(b"</List", later + b"</List")
+        return page
+
+    with altered(store, after_a_step_of_the_clock) as proxy:
+        assert proxy.run_import(other, "--verify", env=env)[1] == []
+
+    assert ids_in(listing(other)) == ids_in(listing(tenant))
+
+
+def test_versions_that_an_earlier_run_misplaced_are_named_and_can_come_again(
+    tenant: Tenant,
+) -> None:
+    (store, env), other = from_keyfall(tenant), tenant.cluster.new_tenant()
+    source, s3 = Source(store, locked=True), other.client()
+    ids = [source.put("a")["VersionId"] for _ in range(4)]
+
+    def swapped(path: str) -> bytes | None:
+        if "versions" not in path:
+            return None
+        page = raw.send_signed(tenant, "GET", path).body
+        return re.sub(
+            rb"(</Version>)(<Version>.*?</Version>)(<Version>.*?</Version>)", rb"\1\3\2", page
+        )
+
+    with altered(store, swapped) as proxy:
+        proxy.run_import(other, env=env)
+
+    named = [it["version_id"] for it in store.run_import(other, env=env)[1]]
+
+    assert named == ids[1:]
+    for version in named:
+        s3.delete_object(Bucket=source.name, Key="a", VersionId=version)
+    assert store.run_import(other, "--undelete", env=env)[1] == []
+    source.assert_same_in(other)

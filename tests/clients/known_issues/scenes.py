@@ -70,6 +70,12 @@ def as_importer(bucket: Bucket) -> Bucket:
     return Bucket(bucket.lab, tenant)
 
 
+def as_undeleted(origin: dict[str, str]) -> dict[str, str]:
+    """The headers with which an import writes a version into an open bucket."""
+    fields = origin | {"undelete": "true"}
+    return {f"x-amz-keyfall-import-{name}": value for name, value in fields.items()}
+
+
 def move_to_volume(lab: Lab, folder: Path, mib: int) -> None:
     """The folder of a stopped node becomes a mount, with the same files."""
     aside = lab.scratch / "aside"

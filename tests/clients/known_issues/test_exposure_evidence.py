@@ -13,7 +13,7 @@ from cluster import MIB
 
 from .faults import WallClock
 from .lab import STORAGE, Lab, in_parallel
-from .scenes import Links, acme, as_importer, insist, lines, with_new_key
+from .scenes import Links, acme, as_importer, as_undeleted, insist, lines, with_new_key
 from .test_procedures import back_up
 from .test_restores import restore_and_start
 from .verdicts import expect, open_bug, require, within
@@ -199,8 +199,7 @@ def test_a_cut_off_nodes_refusal_is_logged_or_in_a_gap(lab: Lab) -> None:
 
 def test_an_imported_date_in_9999_does_not_spoil_the_exposure_list(lab: Lab) -> None:
     origin = {"version-id": "null", "modified": "253402300799000"}
-    headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
-    imported = as_importer(acme(lab, 1)).send("PUT", "far", b"x", headers)
+    imported = as_importer(acme(lab, 1)).send("PUT", "far", b"x", as_undeleted(origin))
     require(imported.status in (200, 400), f"the import got {imported.code}")
     lab.order("reprotect", "acme", "--yes")
 

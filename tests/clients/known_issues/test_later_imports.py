@@ -10,9 +10,9 @@ from .verdicts import expect
 
 
 def test_a_key_that_a_client_deleted_before_its_first_copy_stays_deleted(lab: Lab) -> None:
+    """The requests are those of release 0.3.0's command, which knows no closed buckets."""
     bucket = acme(lab)
     importer = as_importer(bucket)
-    raw.send_signed(importer.tenant, "PUT", "/data", {"x-amz-keyfall-import-moving": "true"})
     bucket.must("PUT", "key", b"own")
     bucket.must("DELETE", "key")
     origin = {"version-id": "null", "modified": "1700000000000"}
@@ -21,3 +21,5 @@ def test_a_key_that_a_client_deleted_before_its_first_copy_stays_deleted(lab: La
     importer.send("PUT", "key", b"old", headers)
 
     expect(bucket.send("GET", "key").status == 404, "the source's older write is served")
+    for begins in ({}, {"x-amz-keyfall-import-moving": "true"}):
+        assert raw.send_signed(importer.tenant, "PUT", "/data", begins).code == "InvalidRequest"

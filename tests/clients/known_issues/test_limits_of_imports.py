@@ -17,7 +17,7 @@ from test_import_completeness import refuse, relay, serving
 from .faults import WallClock
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect, need, open_bug, require, within
+from .verdicts import expect, need, require, within
 
 
 def test_a_key_that_a_client_deleted_before_the_buckets_first_run_stays_deleted(lab: Lab) -> None:
@@ -127,7 +127,6 @@ def test_a_rules_marker_keeps_no_version_of_the_source_out(lab: Lab) -> None:
     assert "DeleteMarkers" not in listing
 
 
-@open_bug("earlier-dated-replacement-blocks-import")
 def test_a_move_ends_though_the_source_replaced_an_object_by_an_earlier_one(lab: Lab) -> None:
     """Two tenants with a bucket of one name stand for the source, before and after."""
     after = acme(lab)
@@ -145,4 +144,7 @@ def test_a_move_ends_though_the_source_replaced_an_object_by_an_earlier_one(lab:
 
     problems = problems_of(after.tenant, "--final")
 
-    expect(not problems, "the bucket stays closed", sign="has a later version" in str(problems))
+    expect("only Keyfall has it" in str(problems), f"no line shows the way: {problems}")
+    tenant.client().delete_object(Bucket="data", Key="key")
+    assert problems_of(after.tenant, "--final") == []
+    assert tenant.client().get_object(Bucket="data", Key="key")["Body"].read() == b"replacement"

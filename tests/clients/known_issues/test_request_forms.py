@@ -17,7 +17,7 @@ from cluster import MIB
 
 from .faults import failing
 from .lab import Bucket, Lab
-from .scenes import acme, as_importer
+from .scenes import acme, as_importer, as_undeleted
 from .verdicts import expect, require
 
 VERSIONING = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
@@ -48,8 +48,7 @@ def long_copy(
 def test_an_imported_version_with_a_plus_in_its_id_can_be_copied(lab: Lab) -> None:
     bucket, version = acme(lab, locked=True), "3sL4kqtJlcpXroDTDmJ+rmSpXd3dIbrHY"
     origin = {"version-id": version, "modified": "1700000000000"}
-    headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
-    as_importer(bucket).must("PUT", "key", b"old", headers)
+    as_importer(bucket).must("PUT", "key", b"old", as_undeleted(origin))
 
     copy = bucket.send(
         "PUT", "copy", headers={"x-amz-copy-source": f"data/key?versionId={version}"}

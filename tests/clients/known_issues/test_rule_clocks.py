@@ -10,7 +10,7 @@ import pytest
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
-from .scenes import as_importer, metrics, with_new_key
+from .scenes import as_importer, as_undeleted, metrics, with_new_key
 from .test_tenant_limits import document_of, set_rules
 from .verdicts import expect, open_bug, require, within
 
@@ -35,8 +35,7 @@ def plan_short_days(lab: Lab) -> None:
 
 def import_an_object(bucket: Bucket) -> None:
     origin = {"version-id": "null", "modified": str(int(time.time()) * 1000)}
-    headers = {f"x-amz-keyfall-import-{name}": value for name, value in origin.items()}
-    as_importer(bucket).must("PUT", "imported", b"1", headers)
+    as_importer(bucket).must("PUT", "imported", b"1", as_undeleted(origin))
 
 
 def expired(lab: Lab) -> int:

@@ -4,8 +4,10 @@
 //! and then makes a version as another store had it.
 
 use keyfall_net::requests;
-use keyfall_types::VersionId;
+use keyfall_types::{FormatVersion, VersionId};
 use serde::{Deserialize, Serialize};
+
+use crate::view::ClusterView;
 
 pub const HEADER_PREFIX: &str = "x-amz-keyfall-import-";
 pub const VERSION_ID: &str = "x-amz-keyfall-import-version-id";
@@ -15,13 +17,13 @@ pub const MODIFIED: &str = "x-amz-keyfall-import-modified";
 pub const ETAG: &str = "x-amz-keyfall-import-etag";
 /// The id that the key's latest version must have. Empty if it must have none.
 pub const AFTER: &str = "x-amz-keyfall-import-after";
-/// Optional. The version, or the bucket, is made even if a client has deleted it.
+/// Optional, in any write. It may then change an open bucket, and makes the version or the bucket even
+/// if a client has deleted it.
 pub const UNDELETE: &str = "x-amz-keyfall-import-undelete";
-/// `true` or `false`, in a `CreateBucket` that then only says whether the bucket is still being moved.
-/// `false` opens it to clients. `true` begins a move of format 6, which leaves it open.
+/// `false`, in a `CreateBucket` that then only opens the bucket to clients.
 pub const MOVING: &str = "x-amz-keyfall-import-moving";
 /// In a `CreateBucket`, it makes a new bucket importing. That answer and `HeadBucket`'s have it while
-/// the bucket is. A version that comes with it is refused once the bucket is open.
+/// the bucket is. Only with it does release 0.4.0 refuse a version once the bucket is open.
 pub const IMPORTING: &str = "x-amz-keyfall-import-importing";
 /// In a `PutObjectAcl`, it lets clients delete that version of an importing bucket.
 pub const DELETABLE: &str = "x-amz-keyfall-import-deletable";
@@ -42,6 +44,13 @@ pub fn version_named(text: &str) -> Option<VersionId> {
     let is_id =
         (least_bytes..=256).contains(&text.len()) && text.bytes().all(|it| it.is_ascii_graphic());
     blake3::hash(text.as_bytes()).as_bytes().first_chunk().filter(|_| is_id).copied().map(VersionId)
+}
+
+impl ClusterView {
+    /// Whether every range keeps an import out of open buckets, and doubts imported versions' dates.
+    pub fn knows_import_guards(&self) -> bool {
+        self.format >= FormatVersion::V8
+    }
 }
 
 /// From a key node to a storage node.

@@ -103,6 +103,10 @@ fn change_home_as(
     author: Author,
     change: HomeChange,
 ) -> Reply {
+    let begins_or_ends =
+        matches!(change, HomeChange::BeginImport(()) | HomeChange::SetMoveEnd(None));
+    let is_importing = home.as_ref().is_some_and(|it| it.state.config.is_importing);
+    let author = author.admitted(is_importing || begins_or_ends)?;
     let was_deleted = home.is_none() && rows.get(Table::FormerHomes, &bucket.home().0).is_some();
     let changes = client_changes::of_bucket(rows, bucket, was_deleted, author, &change)?;
     let answer = match (home, change) {

@@ -9,7 +9,7 @@ use keyfall_proto::catalog::{Position, Span};
 use keyfall_types::VersionId;
 
 use crate::rows::{decode, load, remove_some, row_key, scan_span, store};
-use crate::{Refusal, Rows, RowsMut, Scan, Table, Version};
+use crate::{Commit, Refusal, Rows, RowsMut, Scan, Table, Version};
 
 pub(crate) fn version_id(sequence: u64, nonce: u64) -> VersionId {
     VersionId((u128::from(sequence) << 64 | u128::from(nonce)).to_be_bytes())
@@ -188,9 +188,15 @@ pub(crate) fn update(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
 }
 
 /// Tells the next older version since when it is noncurrent, as `version` goes and a newer one stays.
-pub(crate) fn hand_down_birth(rows: &mut dyn RowsMut, at: &Position, version: &Version) {
+pub(crate) fn hand_down_birth(
+    rows: &mut dyn RowsMut,
+    at: &Position,
+    version: &Version,
+    commit: &Commit,
+) {
     let older = older_than(rows, at, version.sequence).next();
-    if let Some(older) = older.filter(|older| older.replaced.is_none()) {
+    let lacks_one = |older: &Version| older.replaced_at(commit.doubts_imported_births).is_none();
+    if let Some(older) = older.filter(lacks_one) {
         put_in_history(rows, at, &Version { replaced: Some(version.birth().into()), ..older });
     }
 }
@@ -201,8 +207,9 @@ pub(crate) fn remove(
     at: &Position,
     version: &Version,
     notes_top: bool,
-    keeps_traces: bool,
+    commit: &Commit,
 ) {
+    let keeps_traces = commit.keeps_traces;
     // A listing may go on from its id, so its place is kept while the key has versions.
     if has_chosen_id(version) && !keeps_traces {
         rows.delete(Table::Sequences, &row_key(at, &version.id.0));
@@ -210,7 +217,7 @@ pub(crate) fn remove(
     let mut heir = match current(rows, at) {
         Some(current) if current.sequence != version.sequence => {
             if keeps_traces {
-                hand_down_birth(rows, at, version);
+                hand_down_birth(rows, at, version, commit);
             }
             return take_from_history(rows, at, version);
         }
@@ -226,7 +233,7 @@ pub(crate) fn remove(
     forget_top(rows, at);
     if let Some(heir) = &mut heir {
         if keeps_traces && heir.sequence > version.sequence {
-            hand_down_birth(rows, at, version);
+            hand_down_birth(rows, at, version, commit);
         }
         // Its noncurrent days start afresh when it is next replaced.
         if heir.replaced.take().is_some() {

@@ -53,6 +53,8 @@ pub(crate) fn version(
 /// `None` if the object has no such bytes.
 fn select(object: &Object, parts: &[Part], selection: Selection) -> Option<Selected> {
     let size = object.size;
+    // An import stores a large object in parts even if its source had it in one piece.
+    let parts = if object.etag.parts == 0 { &[] } else { parts };
     let some_of = |bytes: Range<u64>| (!bytes.is_empty()).then_some((bytes, None));
     let (bytes, part_checksum) = match selection {
         Selection::All => (0..size, None),
@@ -68,7 +70,7 @@ fn select(object: &Object, parts: &[Part], selection: Selection) -> Option<Selec
             (start..start + part.size, part.checksum.clone())
         }
     };
-    Some(Selected { bytes, part_checksum, ..Selected::default() })
+    Some(Selected { bytes, part_checksum, parts: parts.len() as u16, ..Selected::default() })
 }
 
 fn pieces(object: &Object, parts: &[Part], wanted: &Range<u64>) -> Vec<Piece> {

@@ -34,7 +34,10 @@ impl<'a> Writer<'a> {
         Self { rows, clock, surveyed, bucket, name, at: name.position(), freed: Usage::default() }
     }
 
-    pub fn apply(mut self, change: ObjectChange) -> Reply {
+    pub fn apply(mut self, mut change: ObjectChange) -> Reply {
+        if let Some(author) = change.author_mut() {
+            *author = author.admitted(self.bucket.is_importing)?;
+        }
         if self.bucket.is_importing && !self.may_pass_import(&change) {
             return Err(Refusal::Importing);
         }
@@ -253,13 +256,7 @@ impl<'a> Writer<'a> {
             history::forget_outdated_place(self.rows, &self.at, &version);
         }
         // The steady clock shows that every replica knows the row that saves the search.
-        history::remove(
-            self.rows,
-            &self.at,
-            &version,
-            self.clock.steady.is_some(),
-            commit.keeps_traces,
-        );
+        history::remove(self.rows, &self.at, &version, self.clock.steady.is_some(), commit);
         self.note_removal(&version, commit.author);
         self.release(&version, commit);
         Ok(self.report(Some(&version)))
@@ -369,7 +366,7 @@ impl<'a> Writer<'a> {
         let undoes = match author {
             Author::Other | Author::Client | Author::Rule => false,
             Author::Undeleter => is_before(self.clients_latest()),
-            Author::Import => {
+            Author::Import | Author::GuardedImport(()) => {
                 is_before(self.clients_latest())
                     || is_before(client_changes::cleared_at(self.rows, &self.at))
                     || replaces_changed()
@@ -533,7 +530,7 @@ impl<'a> Writer<'a> {
             return;
         };
         if is_versioned && commit.keeps_traces {
-            history::hand_down_birth(self.rows, &self.at, &null);
+            history::hand_down_birth(self.rows, &self.at, &null, commit);
         }
         // An ordinary overwrite is spared the search, since no import replaces what it writes.
         if null.imported_id.is_some() || null.object.is_none() {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use keyfall_proto::import::{CHANGED_BY_CLIENT, DELETABLE, IMPORTING, MOVING, UNDELETE};
 use keyfall_s3_client::{Client, Entry, Error, Method, Request, Response, element};
 
-use crate::description::text;
+use crate::gate::Gate;
 use crate::history::id_of;
+use crate::listing::Store;
 use crate::retry::Failure::{self, Source, Target};
 use crate::seen::Seen;
 use crate::{Import, settings};
@@ -15,24 +15,13 @@ use crate::{Import, settings};
 pub(crate) struct Bucket {
     pub import: Arc<Import>,
     pub name: String,
-    pub state: State,
+    pub gate: Gate,
     /// Keyfall had no version in it when this run began.
     pub was_empty: bool,
     pub is_versioned: bool,
     pub seen: Seen,
     has_locks: bool,
     has_problems: AtomicBool,
-}
-
-/// Who may add and remove the bucket's versions in Keyfall.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum State {
-    /// Only the import.
-    Importing,
-    /// Clients, who may have deleted whatever Keyfall lacks.
-    Open,
-    /// Both, since the cluster is in format 6. Keyfall remembers clients' deletes by their dates.
-    Moving,
 }
 
 /// The bucket in one of the two stores.
@@ -81,55 +70,9 @@ async fn setting_with(
     Ok(setting.texts(element)?.pop().filter(|text| !text.is_empty()).zip(Some(setting)))
 }
 
-/// Creates the bucket if Keyfall lacks it.
-async fn begin(target: &Client, name: &str, undeletes: bool) -> Result<State, Failure> {
-    let create = || match undeletes {
-        true => Request::new(Method::PUT, name, "").header(UNDELETE, "true"),
-        false => Request::new(Method::PUT, name, ""),
-    };
-    let failure = |error: Error| match error.code() {
-        CHANGED_BY_CLIENT => Failure::not_carried(
-            "a client has deleted it in Keyfall; to copy it again, give `--undelete`",
-        ),
-        _ => Target(error),
-    };
-    match target.send(create().header(IMPORTING, "true")).await {
-        Ok(it) if text(&it.headers, IMPORTING) == Some("true") => Ok(State::Importing),
-        Ok(_) => Ok(State::Open),
-        // The cluster is in format 6.
-        Err(error) if error.code() == "NotImplemented" => match target.send(create()).await {
-            Err(error) if error.code() != "BucketAlreadyOwnedByYou" => Err(failure(error)),
-            _ => set_moving(target.clone(), name, true).await.map(|()| State::Moving),
-        },
-        Err(error) => Err(failure(error)),
-    }
-}
-
-/// The end of a move opens the bucket to clients.
-pub(crate) async fn set_moving(target: Client, name: &str, is_moving: bool) -> Result<(), Failure> {
-    let request = Request::new(Method::PUT, name, "").header(MOVING, is_moving.to_string());
-    target.send(request).await.map(drop).map_err(Target)
-}
-
-/// Lets clients delete a version though its bucket is importing.
-pub(crate) async fn allow_delete(
-    import: &Import,
-    bucket: &str,
-    version: &Entry,
-) -> Result<(), Failure> {
-    let allow = |target: Client| async move {
-        let request = Request::new(Method::PUT, bucket, &version.key).version(Some(id_of(version)));
-        let request = request.query("acl", "").header("x-amz-acl", "private");
-        match target.send(request.header(DELETABLE, "true")).await {
-            Err(error) if error.status() != Some(404) => Err(Target(error)),
-            _ => Ok(()),
-        }
-    };
-    import.patiently(allow).await
-}
-
 impl Bucket {
-    /// Creates it, with the source's versioning and Object Lock. What Keyfall has set already stays.
+    /// Creates it, with the source's versioning and Object Lock. What Keyfall has set already stays,
+    /// and so does an open bucket.
     pub async fn prepare(import: Arc<Import>, target: Client, name: &str) -> Result<Self, Failure> {
         let (versioning, locking) =
             (("versioning", "Status"), ("object-lock", "ObjectLockEnabled"));
@@ -141,13 +84,13 @@ impl Bucket {
             let status = element("Status", &status);
             format!("<VersioningConfiguration>{status}</VersioningConfiguration>").into()
         });
-        let state = begin(&target, name, import.options.undeletes).await?;
+        let gate = Gate::begin(&target, name, import.options.undeletes).await?;
         for (kind, wanted) in [(versioning, status), (locking, locks.map(|(_, it)| it.body.into()))]
         {
-            if let Some(wanted) = wanted
+            if let Some(wanted) = wanted.filter(|_| gate.check().is_ok())
                 && setting_with(&target, name, kind).await.map_err(Target)?.is_none()
             {
-                settings::set(&target, name, kind.0, wanted).await?;
+                settings::set(gate, &target, name, kind.0, wanted).await?;
             }
         }
         let was_empty =
@@ -156,7 +99,7 @@ impl Bucket {
         Ok(Self {
             import,
             name: name.into(),
-            state,
+            gate,
             was_empty,
             is_versioned,
             seen,
@@ -187,6 +130,13 @@ impl Bucket {
         }
     }
 
+    pub fn side<'a>(&'a self, store: Store, target: &'a Client) -> Side<'a> {
+        match store {
+            Store::Source => self.source(),
+            Store::Keyfall => self.target(target),
+        }
+    }
+
     /// Names a failure of the bucket, or of a version in it.
     pub fn note<T>(
         &self,
@@ -199,10 +149,7 @@ impl Bucket {
 
     /// Lets the operator delete a version that a problem is about to name.
     pub async fn allow_delete(&self, version: &Entry) -> Result<(), Failure> {
-        match self.state {
-            State::Importing => allow_delete(&self.import, &self.name, version).await,
-            State::Open | State::Moving => Ok(()),
-        }
+        self.gate.allow_delete(&self.import, &self.name, version).await
     }
 
     pub fn has_problems(&self) -> bool {

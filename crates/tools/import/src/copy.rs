@@ -10,17 +10,13 @@ use keyfall_proto::import as headers;
 use keyfall_s3_client::{Client, Download, Entry, Error, Method, Request, Response, Upload};
 use md5::{Digest, Md5};
 
-use crate::bucket::{Bucket, State};
+use crate::bucket::Bucket;
 use crate::description::{Description, text};
 use crate::history::{etag_of, id_of};
+use crate::listing::Store;
+use crate::parts::{self, MAX_PUT_BYTES, PARTS_AT_ONCE, Parts};
 use crate::retry::Failure::{self, Source, Target};
 
-const MAX_PUT_BYTES: u64 = 5 << 30;
-const MIN_PART_BYTES: u64 = 5 << 20;
-const MAX_PARTS: u64 = 10_000;
-/// For a source that does not tell where an object's parts end.
-const USUAL_PART_BYTES: u64 = 64 << 20;
-const PARTS_AT_ONCE: usize = 8;
 const LEAST_BYTES_PER_S: u64 = 32 << 10;
 const LONGEST_STALL: Duration = Duration::from_secs(30);
 /// For `--without`.
@@ -74,16 +70,13 @@ impl Append<'_> {
     /// Returns something of the version that Keyfall cannot keep, if it has any.
     pub async fn run(&self) -> Result<Option<&'static str>, Failure> {
         if self.version.delete_marker {
-            self.target
-                .send(self.with_origin(self.to_key(Method::DELETE)))
-                .await
-                .map_err(Target)?;
-            return Ok(None);
+            let delete = self.with_origin(self.to_key(Method::DELETE))?;
+            return self.target.send(delete).await.map(|_| None).map_err(Target);
         }
-        let parts = etag_of(self.version).split_once('-').and_then(|(_, count)| count.parse().ok());
-        let description = match parts.is_some() || self.version.size > MAX_PUT_BYTES {
-            true if self.version.size > 0 => Box::pin(self.in_parts(parts.unwrap_or(0))).await?,
-            _ => self.whole().await?,
+        let has_parts = parts::count_in_etag(self.version).is_some();
+        let description = match has_parts || self.version.size > MAX_PUT_BYTES {
+            true => Box::pin(self.in_parts()).await?,
+            false => self.whole().await?,
         };
         Ok(description.not_carried)
     }
@@ -92,17 +85,12 @@ impl Append<'_> {
         Request::new(method, &self.bucket.name, &self.version.key)
     }
 
-    fn with_origin(&self, mut request: Request) -> Request {
-        if self.bucket.import.options.undeletes {
-            request = request.header(headers::UNDELETE, "true");
-        } else if self.bucket.state == State::Importing {
-            request = request.header(headers::IMPORTING, "true");
-        }
-        request
+    fn with_origin(&self, request: Request) -> Result<Request, Failure> {
+        Ok((self.bucket.gate.pass_version(request)?)
             .header(headers::VERSION_ID, id_of(self.version))
             .header(headers::MODIFIED, self.version.modified_ms.to_string())
             .header(headers::ETAG, etag_of(self.version))
-            .header(headers::AFTER, self.after.unwrap_or_default())
+            .header(headers::AFTER, self.after.unwrap_or_default()))
     }
 
     fn to_source(&self, method: Method) -> Request {
@@ -149,7 +137,7 @@ impl Append<'_> {
             .download(self.to_source(Method::GET).header("x-amz-checksum-mode", "ENABLED"), size)
             .await?;
         let description = self.describe(&download.headers).await?;
-        let mut put = self.with_origin(description.add_to(self.to_key(Method::PUT)));
+        let mut put = self.with_origin(description.add_to(self.to_key(Method::PUT)))?;
         if let Ok(md5) = hex::decode(etag_of(self.version))
             && self.checks_etag(&download.headers)
         {
@@ -167,83 +155,36 @@ impl Append<'_> {
         }
     }
 
-    async fn in_parts(&self, count: u16) -> Result<Description, Failure> {
+    async fn in_parts(&self) -> Result<Description, Failure> {
         let head =
             self.bucket.source().head(|method| self.to_source(method)).await.map_err(Source)?;
         self.check_unchanged(&head.headers)?;
         let description = self.describe(&head.headers).await?;
-        let original = self.original_parts(count).await?;
-        let checks_etag = original.is_some() && self.checks_etag(&head.headers);
-        let size = self.version.size;
-        let step = USUAL_PART_BYTES.max(size.div_ceil(MAX_PARTS));
-        let even = || {
-            (0..size).step_by(step as usize).map(|start| start..size.min(start + step)).collect()
-        };
+        let original = parts::read(self.bucket, Store::Source, self.version).await?;
+        let count = parts::count_in_etag(self.version).map(usize::from);
+        let checks_etag = original.as_ref().is_some_and(|it| Some(it.len()) == count)
+            && self.checks_etag(&head.headers);
+        let parts = original.unwrap_or_else(|| parts::even(self.version.size));
         let upload = self.start_upload(&description).await?;
-        let outcome = self.finish_upload(&upload, original.unwrap_or_else(even), checks_etag).await;
+        let outcome = self.finish_upload(&upload, parts, checks_etag).await;
         if outcome.is_err() {
-            // If this fails too, the next try aborts it.
+            // If this fails too, the next run or the bucket's opening aborts it.
             _ = self.target.send(upload.request(Method::DELETE)).await;
         }
         outcome.map(|()| description)
     }
 
-    /// `None` if the source does not tell them, or Keyfall would not take them.
-    async fn original_parts(&self, count: u16) -> Result<Option<Vec<Range<u64>>>, Failure> {
-        let size_of = |number: u16| {
-            let request =
-                move |method| self.to_source(method).query("partNumber", &number.to_string());
-            self.bucket.import.patiently(move |_| async move {
-                match self.bucket.source().head(request).await.map_err(Source) {
-                    Err(failure) if failure.may_pass() => Err(failure),
-                    head => Ok(head
-                        .ok()
-                        .and_then(|it| text(&it.headers, "content-length")?.parse::<u64>().ok())),
-                }
-            })
-        };
-        let sizes: Vec<_> =
-            stream::iter(1..=count).map(size_of).buffered(PARTS_AT_ONCE).try_collect().await?;
-        let (mut parts, mut end) = (Vec::new(), 0);
-        for size in sizes {
-            let least = if parts.len() + 1 == usize::from(count) { 1 } else { MIN_PART_BYTES };
-            let Some(size) = size.filter(|size| (least..=MAX_PUT_BYTES).contains(size)) else {
-                return Ok(None);
-            };
-            parts.push(end..end + size);
-            end += size;
-        }
-        Ok((end == self.version.size).then_some(parts))
-    }
-
-    /// First aborts what an import that was killed has left of this key.
     async fn start_upload(&self, description: &Description) -> Result<Upload, Failure> {
-        let upload =
-            |id| Upload { bucket: self.bucket.name.clone(), key: self.version.key.clone(), id };
-        let ids_from = async |request: Request| {
-            self.target
-                .send(request.query("uploads", ""))
-                .await
-                .and_then(|it| it.texts("UploadId"))
-                .map_err(Target)
-        };
-        let listing =
-            Request::new(Method::GET, &self.bucket.name, "").query("encoding-type", "url");
-        for id in
-            ids_from(listing.query("prefix", &self.version.key).query("max-uploads", "16")).await?
-        {
-            if id.ends_with(&hex::encode(headers::UPLOAD_ID_END)) {
-                // One of a longer key is not found under this one.
-                _ = self.target.send(upload(id).request(Method::DELETE)).await;
-            }
-        }
-        Ok(upload(ids_from(description.add_to(self.to_key(Method::POST))).await?.concat()))
+        let start = description.add_to(self.to_key(Method::POST)).query("uploads", "");
+        let ids = self.target.send(start).await.and_then(|it| it.texts("UploadId"));
+        let (bucket, key) = (self.bucket.name.clone(), self.version.key.clone());
+        Ok(Upload { bucket, key, id: ids.map_err(Target)?.concat() })
     }
 
     async fn finish_upload(
         &self,
         upload: &Upload,
-        parts: Vec<Range<u64>>,
+        parts: Parts,
         checks_etag: bool,
     ) -> Result<(), Failure> {
         let copies = stream::iter(parts.into_iter().zip(1..)).map(|(bytes, number)| {
@@ -257,7 +198,7 @@ impl Append<'_> {
         }
         let etags = &etags;
         let complete = |target: Client| async move {
-            target.send(self.with_origin(upload.completion(etags))).await.map(drop).map_err(Target)
+            target.send(self.with_origin(upload.completion(etags))?).await.map(drop).map_err(Target)
         };
         self.bucket.import.patiently(complete).await
     }
@@ -269,6 +210,9 @@ impl Append<'_> {
         put: Request,
         bytes: Range<u64>,
     ) -> Result<String, Failure> {
+        if bytes.is_empty() {
+            return Ok(target.send(put).await.map_err(Target)?.meta().etag);
+        }
         let (_permit, size) =
             (self.bucket.import.transfers.acquire().await, bytes.end - bytes.start);
         let get = self

@@ -8,17 +8,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
-use keyfall_proto::import::IMPORTING;
 use keyfall_s3_client::{Client, Entry, Listed, Marker, Method, Request};
 
-use crate::bucket::{Bucket, allow_delete};
-use crate::description::text;
+use crate::bucket::Bucket;
+use crate::gate::Gate;
 use crate::history::id_of;
 use crate::listing::{self, Store};
 use crate::retry::Failure::{self, Source, Target};
-use crate::{Import, key};
+use crate::{Import, current, key};
 
-const ONLY_IN_KEYFALL: &str =
+pub(crate) const ONLY_IN_KEYFALL: &str =
     "only Keyfall has it; if the source has deleted it, delete it here too";
 const UNLISTED: &str = "the source serves it but leaves it out of a listing, so it is neither \
                         copied nor compared; the source may hide others too";
@@ -41,10 +40,8 @@ pub(crate) async fn buckets(import: &Import, of_source: &[String]) -> Result<()>
 
 /// Lets the operator delete each version of a bucket that the source lacks, if it is importing.
 async fn allow_emptying(import: &Import, name: &str) -> Result<(), Failure> {
-    let ask = |target: Client| async move {
-        target.send(Request::new(Method::HEAD, name, "")).await.map_err(Target)
-    };
-    if text(&import.patiently(ask).await?.headers, IMPORTING) != Some("true") {
+    let gate = import.patiently(|target| Gate::of(target, name)).await?;
+    if !gate.is_closed {
         return Ok(());
     }
     let mut from = None;
@@ -54,7 +51,7 @@ async fn allow_emptying(import: &Import, name: &str) -> Result<(), Failure> {
             target.versions_page(name, "", marker).await.map_err(Target)
         };
         let page = import.patiently(list).await?;
-        let allow = |version| async move { allow_delete(import, name, &version).await };
+        let allow = |version| async move { gate.allow_delete(import, name, &version).await };
         stream::iter(page.entries)
             .map(Ok)
             .try_for_each_concurrent(import.options.parallel, allow)
@@ -124,9 +121,10 @@ async fn check_key(bucket: &Arc<Bucket>, store: Store, mut versions: Vec<Entry>)
     let (import, source) = (&bucket.import, bucket.source());
     for version in &versions {
         let ask = |_| is_served(source.store, source.request(Method::GET, version));
-        let is_served = match bucket.is_versioned || id_of(version) == "null" {
-            true => import.patiently(ask).await,
-            false => Ok(false),
+        let is_served = match (bucket.is_versioned, &version.version_id) {
+            (true, None) => serves_unseen_object(bucket, version).await,
+            (false, _) if id_of(version) != "null" => Ok(false),
+            _ => import.patiently(ask).await,
         };
         // Otherwise the source has deleted it since it was listed.
         if !matches!((store, &is_served), (Store::Source, Ok(false))) {
@@ -139,6 +137,12 @@ async fn check_key(bucket: &Arc<Bucket>, store: Store, mut versions: Vec<Entry>)
         }
     }
     Ok(())
+}
+
+/// For an entry of a listing of objects, which in SeaweedFS can outlast its version.
+async fn serves_unseen_object(bucket: &Bucket, listed: &Entry) -> Result<bool, Failure> {
+    let served = current::head(bucket, &listed.key, None).await?;
+    Ok(served.is_some_and(|it| !bucket.seen.has(&Entry { etag: it.meta().etag, ..listed.clone() })))
 }
 
 fn unlisted_or_gone(is_served: bool) -> Result<(), Failure> {

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use keyfall_s3_client::Entry;
 
+use crate::listing::has_no_place;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
     Present,
@@ -29,16 +31,20 @@ pub(crate) fn is_same(a: &Entry, b: &Entry) -> bool {
 }
 
 /// One for each of `source`.
-pub(crate) fn fates(source: &[Entry], target: &[Entry]) -> Vec<Fate> {
-    let by_id: BTreeMap<_, _> = target.iter().map(|version| (id_of(version), version)).collect();
-    let is_present =
-        |version: &Entry| by_id.get(id_of(version)).is_some_and(|it| is_same(it, version));
+pub(crate) fn fates(source: &[Entry], target: &[Entry], is_closed: bool) -> Vec<Fate> {
+    let is_present = finder(target);
+    let is_present = |version: &Entry| is_present(version).is_some();
     let mut first_new = source.iter().rposition(is_present).map_or(0, |last| last + 1);
     // The source has deleted it since, or a client has written it to Keyfall.
     let unknown = target.last().filter(|latest| !source.iter().any(|it| is_same(it, latest)));
     if let Some(latest) = unknown {
-        first_new +=
-            source[first_new..].iter().take_while(|it| it.modified_ms < latest.modified_ms).count();
+        let earlier =
+            source[first_new..].iter().take_while(|it| it.modified_ms < latest.modified_ms);
+        first_new = match earlier.count() {
+            // They can all come once the operator has deleted it, unless a later one has come first.
+            1.. if is_closed => source.len(),
+            count => first_new + count,
+        };
     }
     let fate = |(nth, version)| match nth >= first_new {
         true => Fate::Appended,
@@ -46,6 +52,29 @@ pub(crate) fn fates(source: &[Entry], target: &[Entry]) -> Vec<Fate> {
         false => Fate::TooLate,
     };
     source.iter().enumerate().map(fate).collect()
+}
+
+/// Gives a version's place in `history`.
+fn finder(history: &[Entry]) -> impl Fn(&Entry) -> Option<usize> {
+    let by_id: BTreeMap<_, _> =
+        history.iter().enumerate().map(|(at, it)| (id_of(it), at)).collect();
+    move |version| by_id.get(id_of(version)).copied().filter(|at| is_same(&history[*at], version))
+}
+
+/// The places in `source` of the versions that must leave `target` and come again, for it to get the
+/// source's order. With `fills_gaps`, also of those that are in the way of an older one that it lacks.
+pub(crate) fn misplaced(source: &[Entry], target: &[Entry], fills_gaps: bool) -> Vec<usize> {
+    let held = Vec::from_iter(target.iter().filter_map(finder(source)));
+    let Some(&newest) = held.iter().max() else { return held };
+    let mut wanted = if fills_gaps { Vec::from_iter(0..=newest) } else { held.clone() };
+    wanted.sort_unstable();
+    // Such a version has its place if it is current in both stores, or in neither.
+    let is_loose = |at: usize| {
+        has_no_place(&source[at]) && held.contains(&at) && at != newest && held.last() != Some(&at)
+    };
+    let [wanted, fixed] = [&wanted, &held].map(|all| all.iter().filter(|at| !is_loose(**at)));
+    let first_wrong = fixed.zip(wanted).find(|(held, wanted)| held != wanted);
+    held.iter().copied().skip_while(|at| first_wrong.is_none_or(|(wrong, _)| at != wrong)).collect()
 }
 
 #[cfg(test)]
@@ -69,6 +98,7 @@ pub(crate) mod tests {
     #[test]
     fn only_what_is_newer_than_all_of_keyfalls_versions_is_appended() {
         let source = [version("a", 1), version("b", 3), version("null", 5)];
+        let fates = |source: &[Entry], target: &[Entry]| fates(source, target, false);
         assert_eq!(fates(&source, &[]), [Appended; 3]);
         assert_eq!(fates(&source, &source), [Present; 3]);
         assert_eq!(fates(&source, &source[1..2]), [TooLate, Present, Appended]);
@@ -80,5 +110,28 @@ pub(crate) mod tests {
             fates(&source, &[version("a", 1), version("own", 9)]),
             [Present, TooLate, TooLate]
         );
+    }
+
+    #[test]
+    fn in_a_closed_bucket_nothing_overtakes_a_version_that_is_held_back() {
+        let (source, target) = ([version("a", 1), version("b", 3)], [version("gone", 2)]);
+        assert_eq!(fates(&source, &target, false), [TooLate, Appended]);
+        assert_eq!(fates(&source, &target, true), [TooLate, TooLate]);
+    }
+
+    #[test]
+    fn versions_are_misplaced_from_the_first_that_is_out_of_order() {
+        let null = Entry { is_latest: true, ..version("null", 0) };
+        let source = [version("a", 1), null, version("b", 2), version("c", 3)];
+        let of = |places: &[usize], fills_gaps| {
+            let target = Vec::from_iter(places.iter().map(|at| source[*at].clone()));
+            misplaced(&source, &target, fills_gaps)
+        };
+        assert_eq!(of(&[0, 1, 3, 2], false), [3, 2]);
+        assert_eq!(of(&[0, 2, 1], false), [2, 1]);
+        assert_eq!(of(&[0, 1, 3], true), [3]);
+        for (places, fills_gaps) in [([0, 1, 3], false), ([0, 1, 2], true), ([1, 0, 2], true)] {
+            assert!(of(&places, fills_gaps).is_empty());
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Brings one key's history in Keyfall up to the source's, and compares the two.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -8,18 +9,18 @@ use keyfall_s3_client::{Client, Entry, Method, element};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::bucket::{self, Bucket};
+use crate::bucket::Bucket;
 use crate::copy::Append;
+use crate::cross_check::ONLY_IN_KEYFALL;
 use crate::description::{Description, OBJECT_TAGGING, Retention};
-use crate::history::{Fate, fates, id_of, is_same};
+use crate::history::{Fate, fates, id_of, is_same, misplaced};
 use crate::listing::{self, Store};
 use crate::retry::Failure::{self, Target};
-use crate::verify;
+use crate::{current, parts, verify};
 
 const UNDOES_CLIENT: &str = "a client or a rule has deleted it in Keyfall or has changed its key, or \
                              the bucket was opened during this run; to copy it all the same, give `--undelete`";
-const IS_OPEN: &str = "it was not copied, since the bucket is open to clients, who may have deleted \
-                       it; to copy it all the same, give `--undelete`";
+const COPY_AGAIN: &str = "to copy it again, delete it here and give `--undelete`";
 const TOO_LATE: &str = "it was not copied, since Keyfall has a later version of the key";
 
 struct Key {
@@ -31,29 +32,39 @@ struct Key {
     copied: AtomicU64,
     /// One for each version.
     states: Mutex<Vec<State>>,
+    /// Keyfall's null version, if the source has another one that cannot replace it.
+    outdated: Mutex<Option<Entry>>,
 }
 
 enum State {
     Unknown,
     /// An earlier run has copied it.
     Present,
+    /// Keyfall has it at another place among the key's versions.
+    Misplaced,
     /// With what it had to do without.
     Copied(Option<&'static str>),
     Failed(Failure),
 }
 
 /// Does nothing if this run has dealt with all of `versions` already.
-pub(crate) async fn import(bucket: Arc<Bucket>, versions: Vec<Entry>) -> anyhow::Result<()> {
-    let is_surely_new = (bucket.was_empty && !bucket.seen.has_key_of(&versions[0])).into();
-    if !bucket.seen.add(&versions) {
-        return Ok(());
-    }
-    let states = Mutex::new(versions.iter().map(|_| State::Unknown).collect());
-    let key = Key { is_surely_new, bucket, versions, states, copied: 0.into() };
-    AbortOnDropHandle::new(tokio::spawn(copy_and_compare(key))).await?
+pub(crate) async fn import(bucket: Arc<Bucket>, mut versions: Vec<Entry>) -> anyhow::Result<()> {
+    let task = async move {
+        let current = current::correct(&bucket, &mut versions).await?;
+        let is_surely_new = (bucket.was_empty && !bucket.seen.has_key_of(&versions[0])).into();
+        if !bucket.seen.add(&versions) {
+            return Ok(());
+        }
+        let states = Mutex::new(versions.iter().map(|_| State::Unknown).collect());
+        let (copied, outdated) = Default::default();
+        let key = Key { is_surely_new, bucket, versions, states, copied, outdated };
+        copy_and_compare(key, current).await
+    };
+    AbortOnDropHandle::new(tokio::spawn(task)).await?
 }
 
-async fn copy_and_compare(key: Key) -> anyhow::Result<()> {
+/// `current` says whether the source's plain read fits its versions.
+async fn copy_and_compare(key: Key, current: Result<(), Failure>) -> anyhow::Result<()> {
     let import = &key.bucket.import;
     let appended = import
         .while_progressing(|| key.copied.load(Ordering::Relaxed), |target| key.append_new(target))
@@ -65,6 +76,12 @@ async fn copy_and_compare(key: Key) -> anyhow::Result<()> {
         let outcome = match state {
             State::Copied(None) if !import.options.verifies => Ok(()),
             State::Present | State::Copied(_) => key.reconcile(version).await,
+            State::Misplaced => {
+                let why = format!(
+                    "it has another place among the versions than in the source; {COPY_AGAIN}"
+                );
+                key.condemn(version, why).await
+            }
             State::Failed(failure) => Err(failure),
             State::Unknown => {
                 Err(Failure::not_carried("it was not copied, since its key's import failed"))
@@ -72,7 +89,12 @@ async fn copy_and_compare(key: Key) -> anyhow::Result<()> {
         };
         is_whole &= key.bucket.note(Some(version), outcome)?.is_some();
     }
+    let outdated = key.outdated.lock().take();
+    if let Some(null) = outdated {
+        key.bucket.note(Some(&null), key.condemn(&null, ONLY_IN_KEYFALL).await)?;
+    }
     let outcome = match appended {
+        Ok(true) if is_whole => current,
         Ok(false) if is_whole => Err(Failure::not_carried(
             "Keyfall has a later version than this, which the source lacks",
         )),
@@ -82,6 +104,12 @@ async fn copy_and_compare(key: Key) -> anyhow::Result<()> {
 }
 
 impl Key {
+    /// Fails with `why`, and lets the operator delete the version.
+    async fn condemn(&self, version: &Entry, why: impl Into<String>) -> Result<(), Failure> {
+        self.bucket.allow_delete(version).await?;
+        Err(Failure::not_carried(why))
+    }
+
     /// Returns whether both stores then have the same latest version. It stops at one that fails,
     /// which could not take its place once a newer one was there.
     async fn append_new(&self, target: Client) -> Result<bool, Failure> {
@@ -94,15 +122,20 @@ impl Key {
                     .map_err(Target)?
             }
         };
-        let may_copy = bucket.state != bucket::State::Open || bucket.import.options.undeletes;
-        let mut latest = held.last();
-        for (nth, (version, fate)) in
-            self.versions.iter().zip(fates(&self.versions, &held)).enumerate()
-        {
+        let (is_closed, mut latest) = (bucket.gate.is_closed, held.last());
+        let fates = fates(&self.versions, &held, is_closed);
+        let misplaced = BTreeSet::from_iter(misplaced(&self.versions, &held, is_closed));
+        for (nth, (version, fate)) in self.versions.iter().zip(fates).enumerate() {
             let state = match fate {
+                Fate::Present if misplaced.contains(&nth) => State::Misplaced,
                 Fate::Present => State::Present,
-                Fate::TooLate => State::Failed(Failure::not_carried(TOO_LATE)),
-                Fate::Appended if !may_copy => State::Failed(Failure::not_carried(IS_OPEN)),
+                Fate::TooLate => {
+                    if is_closed && id_of(version) == "null" {
+                        *self.outdated.lock() = held.iter().find(|it| id_of(it) == "null").cloned();
+                    }
+                    State::Failed(Failure::not_carried(TOO_LATE))
+                }
+                Fate::Appended if let Err(refusal) = bucket.gate.check() => State::Failed(refusal),
                 Fate::Appended => {
                     match (Append { bucket, target, version, after: latest.map(id_of) })
                         .run()
@@ -145,18 +178,20 @@ impl Key {
             )?;
             let (wanted, held) = (&wanted, &held);
             let follow = |target| async move {
-                if held.is_hold_off && !wanted.is_held {
+                if held.is_hold_off && !wanted.is_held && bucket.gate.check().is_ok() {
                     self.say_source_has_no_hold(&target, version).await?;
                 }
                 self.update(&target, version, wanted, held).await
             };
             import.patiently(follow).await?;
             if wanted_bytes != held_bytes {
-                bucket.allow_delete(version).await?;
-                return Err(Failure::not_carried("its bytes differ"));
+                return self.condemn(version, "its bytes differ").await;
             } else if wanted.metadata != held.metadata {
-                bucket.allow_delete(version).await?;
-                return Err(Failure::not_carried("its metadata differs"));
+                return self.condemn(version, "its metadata differs").await;
+            } else if self.has_other_parts(version).await? {
+                let why =
+                    format!("its parts differ; {COPY_AGAIN}, or give `--without {}`", parts::PARTS);
+                return self.condemn(version, why).await;
             } else if let Some(lost) = wanted.not_carried {
                 return Err(Failure::not_carried(format!(
                     "it was copied without its {lost}. To accept that, give `--without {lost}`"
@@ -167,6 +202,15 @@ impl Key {
         Ok(())
     }
 
+    async fn has_other_parts(&self, version: &Entry) -> Result<bool, Failure> {
+        let bucket = &*self.bucket;
+        if !bucket.import.options.verifies || bucket.source().does_without(parts::PARTS) {
+            return Ok(false);
+        }
+        let wanted = parts::read(bucket, Store::Source, version).await?;
+        Ok(wanted.is_some() && wanted != parts::read(bucket, Store::Keyfall, version).await?)
+    }
+
     /// Keyfall then knows the source's next hold for a new one, and not the one that a client lifted.
     async fn say_source_has_no_hold(
         &self,
@@ -174,9 +218,12 @@ impl Key {
         version: &Entry,
     ) -> Result<(), Failure> {
         let put = self.bucket.target(target).request(Method::PUT, version).query("legal-hold", "");
-        match target.send(put.digested_body("<LegalHold><Status>OFF</Status></LegalHold>")).await {
-            // It is denied if a client has just set a hold.
-            Err(error) if error.code() != "AccessDenied" => Err(Target(error)),
+        let put = put.digested_body("<LegalHold><Status>OFF</Status></LegalHold>");
+        match self.bucket.gate.change(target, put).await? {
+            // A client has just set a hold, or the bucket has just been opened.
+            Err(error) if !["AccessDenied", CHANGED_BY_CLIENT].contains(&error.code()) => {
+                Err(Target(error))
+            }
             _ => Ok(()),
         }
     }
@@ -215,16 +262,11 @@ impl Key {
         };
         let (mut is_updated, mut kept) = (false, Vec::new());
         for (kind, xml) in changes {
+            let put = self.bucket.target(target).request(Method::PUT, version).query(kind, "");
+            let answer = self.bucket.gate.change(target, put.digested_body(xml)).await;
             // The access key may not bypass a retention, so Keyfall itself refuses a shorter one.
-            match target
-                .send(
-                    self.bucket
-                        .target(target)
-                        .request(Method::PUT, version)
-                        .query(kind, "")
-                        .digested_body(xml),
-                )
-                .await
+            match answer
+                .map_err(|why| Failure::not_carried(format!("its {kind} differs: {why}")))?
             {
                 Err(error) if error.code() == "AccessDenied" && kind == "retention" => {
                     return Err(stricter());
@@ -236,10 +278,7 @@ impl Key {
         }
         self.bucket.import.counts.lock().versions_updated += u64::from(is_updated);
         if !kept.is_empty() {
-            let kept = kept.join(" and ");
-            return Err(Failure::not_carried(format!(
-                "a client has changed its {kept} in Keyfall"
-            )));
+            return Err(Failure::changed_by_client(&kept.join(" and ")));
         }
         let is_stricter = held.is_held && !wanted.is_held
             || held.retention.is_some() && wanted.retention.is_none();

@@ -6,11 +6,14 @@
 mod bucket;
 mod copy;
 mod cross_check;
+mod current;
 mod description;
+mod gate;
 mod history;
 mod key;
 mod listing;
 mod opening;
+mod parts;
 mod profile;
 mod retry;
 mod seen;
@@ -28,7 +31,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use crate::bucket::{Bucket, State, set_moving};
+use crate::bucket::Bucket;
+use crate::gate::Gate;
 use crate::listing::Store;
 pub use crate::opening::open_buckets;
 pub use crate::profile::{follow_profile, public_roots, source_client};
@@ -37,9 +41,11 @@ const BUCKETS_AT_ONCE: usize = 4;
 
 /// What an import can be told to do without.
 pub fn dispensable() -> impl Iterator<Item = &'static str> {
-    settings::setting_names()
-        .chain(description::NOT_CARRIED.map(|(name, _)| name))
-        .chain([description::OBJECT_TAGGING, copy::ETAG_CHECK])
+    settings::setting_names().chain(description::NOT_CARRIED.map(|(name, _)| name)).chain([
+        description::OBJECT_TAGGING,
+        copy::ETAG_CHECK,
+        parts::PARTS,
+    ])
 }
 
 pub struct Import {
@@ -137,22 +143,35 @@ impl Import {
         let import = |name: String| async move {
             self.import_bucket(&name).await.with_context(|| format!("in the bucket {name:?}"))
         };
-        stream::iter(buckets).map(Ok).try_for_each_concurrent(BUCKETS_AT_ONCE, import).await
+        stream::iter(buckets).map(Ok).try_for_each_concurrent(BUCKETS_AT_ONCE, import).await?;
+        // Another command may have opened some meanwhile.
+        for name in self.counts().closed {
+            let gate = self.patiently(|target| Gate::of(target, &name)).await;
+            if gate.is_ok_and(|it| !it.is_closed) {
+                self.counts.lock().closed.remove(&name);
+            }
+        }
+        Ok(())
     }
 
     async fn import_bucket(self: &Arc<Self>, name: &str) -> Result<()> {
         let prepared = self.patiently(|target| Bucket::prepare(self.clone(), target, name)).await;
         let Some(bucket) = self.note((name, None), prepared)?.map(Arc::new) else { return Ok(()) };
-        if bucket.state == State::Importing {
+        if bucket.gate.is_closed {
             self.counts.lock().closed.insert(name.into());
         }
+        // First of all, since they count toward the quota.
+        if bucket.gate.check().is_ok() {
+            bucket.note(None, self.patiently(|it| opening::abort_uploads(it, name)).await)?;
+        }
+        settings::carry_privacy(&bucket).await?;
         let import_key = |versions| key::import(bucket.clone(), versions);
         let keys = listing::keys(&bucket, Store::Source, "");
         keys.try_for_each_concurrent(self.options.parallel, import_key).await?;
         cross_check::versions(&bucket).await?;
-        settings::carry_all(&bucket).await?;
-        if self.options.is_final && !bucket.has_problems() {
-            let opened = self.patiently(|target| set_moving(target, name, false)).await;
+        settings::carry_rest(&bucket).await?;
+        if self.options.is_final && bucket.gate.check().is_ok() && !bucket.has_problems() {
+            let opened = self.patiently(|target| opening::open(target, name)).await;
             if bucket.note(None, opened)?.is_some() {
                 self.counts.lock().closed.remove(name);
             }

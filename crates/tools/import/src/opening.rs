@@ -1,10 +1,36 @@
-//! Opens buckets to clients without a last run, as when the source is lost.
+//! Ends a bucket's move: aborts the uploads that runs have left, and opens it to clients.
 
 use anyhow::{Context, Result};
 use futures::future::select_ok;
-use keyfall_s3_client::Client;
+use keyfall_proto::import::{MOVING, UPLOAD_ID_END};
+use keyfall_s3_client::{Client, Method, Request};
 
-use crate::bucket::set_moving;
+use crate::retry::Failure::{self, Target};
+
+/// A run that was killed leaves them, and their parts are billed. Another run that is under way
+/// begins its object anew.
+pub(crate) async fn abort_uploads(target: Client, bucket: &str) -> Result<(), Failure> {
+    let (end, mut from) = (hex::encode(UPLOAD_ID_END), None);
+    loop {
+        let (uploads, next) = target.uploads_page(bucket, from.as_ref()).await.map_err(Target)?;
+        for upload in uploads.iter().filter(|it| it.id.ends_with(&end)) {
+            match target.send(upload.request(Method::DELETE)).await {
+                Err(error) if error.code() != "NoSuchUpload" => return Err(Target(error)),
+                _ => {}
+            }
+        }
+        from = next;
+        if from.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+pub(crate) async fn open(target: Client, bucket: &str) -> Result<(), Failure> {
+    abort_uploads(target.clone(), bucket).await?;
+    let request = Request::new(Method::PUT, bucket, "").header(MOVING, "false");
+    target.send(request).await.map(drop).map_err(Target)
+}
 
 /// Opens these buckets, or with none all of the tenant's, and returns their names. `targets` must
 /// not be empty.
@@ -15,7 +41,7 @@ pub async fn open_buckets(targets: &[Client], buckets: Vec<String>) -> Result<Ve
     let ((target, all), _) = select_ok(list).await.context("cannot list the buckets")?;
     let buckets = if buckets.is_empty() { all } else { buckets };
     for name in &buckets {
-        let opened = set_moving(target.clone(), name, false).await;
+        let opened = open(target.clone(), name).await;
         opened.with_context(|| format!("cannot open the bucket {name:?}"))?;
     }
     Ok(buckets)

@@ -39,6 +39,13 @@ impl Failure {
         Self::NotCarried(why.into())
     }
 
+    /// For Keyfall's refusal to change a setting, or a version's tags or locks.
+    pub fn changed_by_client(what: &str) -> Self {
+        Self::NotCarried(format!(
+            "a client has changed its {what} in Keyfall, or the bucket was opened during this run"
+        ))
+    }
+
     pub fn may_pass(&self) -> bool {
         let is_passing = |error: &Error| match error.status() {
             Some(status) => {

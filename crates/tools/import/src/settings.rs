@@ -4,10 +4,15 @@ use keyfall_proto::import::CHANGED_BY_CLIENT;
 use keyfall_s3_client::{Client, Element, Error, Method, Request, Response};
 
 use crate::bucket::Bucket;
+use crate::gate::Gate;
 use crate::retry::Failure::{self, Source, Target};
 
 /// Lifecycle rules go last, since they wait until the bucket has no other problem.
 const CARRIED: [&str; 5] = ["versioning", "object-lock", "tagging", "cors", "lifecycle"];
+/// Each with its name in requests. Keyfall does not remember that a client removed one, so they are
+/// carried only into a bucket that has no version yet.
+const PRIVACY: [(&str, &str); 2] =
+    [("public-access-block", "publicAccessBlock"), ("ownership-controls", "ownershipControls")];
 const NOT_CARRIED: [&str; 6] =
     ["policy", "acl", "replication", "website", "notification", "logging"];
 /// An element with one of these texts means what its absence does.
@@ -19,7 +24,12 @@ const DEFAULTS: [(&str, &str); 4] = [
 ];
 
 pub fn setting_names() -> impl Iterator<Item = &'static str> {
-    NOT_CARRIED.into_iter().chain(CARRIED)
+    NOT_CARRIED.into_iter().chain(CARRIED).chain(PRIVACY.map(|(name, _)| name))
+}
+
+fn request(method: Method, bucket: &str, name: &'static str) -> Request {
+    let privacy = PRIVACY.into_iter().find(|(known, _)| *known == name);
+    Request::new(method, bucket, "").query(privacy.map_or(name, |(_, query)| query), "")
 }
 
 /// `None` if it is not set, or the store has no such thing.
@@ -28,7 +38,7 @@ pub(crate) async fn get(
     bucket: &str,
     name: &'static str,
 ) -> Result<Option<Response>, Error> {
-    match store.send(Request::new(Method::GET, bucket, "").query(name, "")).await {
+    match store.send(request(Method::GET, bucket, name)).await {
         Err(error)
             if matches!(error.status(), Some(404 | 405 | 501))
                 && error.code() != "NoSuchBucket" =>
@@ -45,26 +55,32 @@ fn is_listing(answer: &Response) -> bool {
 }
 
 pub(crate) async fn set(
+    gate: Gate,
     target: &Client,
     bucket: &str,
     name: &'static str,
     xml: Vec<u8>,
 ) -> Result<(), Failure> {
-    let request = Request::new(Method::PUT, bucket, "").query(name, "").digested_body(xml);
-    match target.send(request).await {
-        Err(error) if error.code() == CHANGED_BY_CLIENT => {
-            Err(Failure::not_carried(format!("a client has changed its {name} in Keyfall")))
-        }
+    match gate.change(target, request(Method::PUT, bucket, name).digested_body(xml)).await? {
+        Err(error) if error.code() == CHANGED_BY_CLIENT => Err(Failure::changed_by_client(name)),
         answer => answer.map(drop).map_err(Target),
     }
 }
 
-pub(crate) async fn carry_all(bucket: &Bucket) -> anyhow::Result<()> {
+pub(crate) async fn carry_privacy(bucket: &Bucket) -> anyhow::Result<()> {
+    carry_each(bucket, &PRIVACY.map(|(name, _)| name)).await
+}
+
+pub(crate) async fn carry_rest(bucket: &Bucket) -> anyhow::Result<()> {
+    carry_each(bucket, &[&NOT_CARRIED[..], &CARRIED].concat()).await
+}
+
+async fn carry_each(bucket: &Bucket, kinds: &[&'static str]) -> anyhow::Result<()> {
     let import = &bucket.import;
-    for kind in setting_names().filter(|kind| import.options.left_out.iter().all(|it| it != kind)) {
-        let outcome = match CARRIED.contains(&kind) {
-            true => import.patiently(|target| carry(bucket, target, kind)).await,
-            false => import.patiently(|_| refuse_if_set(bucket, kind)).await,
+    for &kind in kinds.iter().filter(|kind| !bucket.source().does_without(kind)) {
+        let outcome = match NOT_CARRIED.contains(&kind) {
+            true => import.patiently(|_| refuse_if_set(bucket, kind)).await,
+            false => import.patiently(|target| carry(bucket, target, kind)).await,
         };
         let named = |failure| {
             Failure::not_carried(format!(
@@ -86,8 +102,11 @@ async fn carry(bucket: &Bucket, target: Client, kind: &'static str) -> Result<()
         Some(rules) if ours.is_empty() && kind == "lifecycle" => {
             carry_rules(bucket, &target, rules).await
         }
+        Some(_) if ours.is_empty() && !CARRIED.contains(&kind) && !bucket.was_empty => Err(
+            Failure::not_carried("Keyfall has none, which a client may have removed; set it there"),
+        ),
         Some(wanted) if ours.is_empty() => {
-            set(&target, &bucket.name, kind, wanted.body.into()).await
+            set(bucket.gate, &target, &bucket.name, kind, wanted.body.into()).await
         }
         _ if theirs.is_empty() => Err(Failure::not_carried("Keyfall has one, and the source none")),
         _ => Err(Failure::not_carried("Keyfall has another one than the source")),
@@ -96,6 +115,7 @@ async fn carry(bucket: &Bucket, target: Client, kind: &'static str) -> Result<()
 
 /// While the source is in use, Keyfall's locks and tags may be out of date, so no rule may go by them.
 async fn carry_rules(bucket: &Bucket, target: &Client, rules: Response) -> Result<(), Failure> {
+    bucket.gate.check()?;
     let root = rules.root().map_err(Source)?;
     let mut actions = root.children.iter().flat_map(|rule| &rule.children);
     if actions.any(|it| it.name.ends_with("Transition")) {
@@ -108,7 +128,7 @@ async fn carry_rules(bucket: &Bucket, target: &Client, rules: Response) -> Resul
             "rules delete, so they wait until the bucket has no other problem",
         ))
     } else {
-        set(target, &bucket.name, "lifecycle", rules.body.into()).await
+        set(bucket.gate, target, &bucket.name, "lifecycle", rules.body.into()).await
     }
 }
 
@@ -140,7 +160,14 @@ fn grants_to_others(acl: &Response) -> Result<bool, Error> {
 /// The same for any two ways in which stores write one setting. Empty if nothing is set.
 fn meaning_of(setting: Option<&Response>) -> Result<Vec<Element>, Error> {
     let Some(setting) = setting else { return Ok(Vec::new()) };
-    Ok(normalized(setting.root()?.children))
+    let root = setting.root()?;
+    let mut meaning = normalized(root.children);
+    // A flag that is missing is off, but a block with every flag off is still there to be read.
+    if root.name == "PublicAccessBlockConfiguration" && !meaning.is_empty() {
+        meaning.retain(|flag| flag.text != "false");
+        meaning.push(Element { children: Vec::new(), ..root });
+    }
+    Ok(meaning)
 }
 
 fn normalized(elements: Vec<Element>) -> Vec<Element> {

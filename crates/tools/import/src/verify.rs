@@ -7,7 +7,7 @@ use crate::bucket::{Bucket, Side};
 use crate::copy::for_download;
 use crate::description::{Description, text};
 use crate::listing::Store;
-use crate::retry::Failure::{self, Source, Target};
+use crate::retry::Failure;
 
 /// What the tries so far have read.
 #[derive(Default)]
@@ -27,10 +27,7 @@ pub(crate) async fn read(
 ) -> Result<(Description, Option<blake3::Hash>), Failure> {
     let (import, reading) = (&bucket.import, &Mutex::new(Reading::default()));
     let attempt = |target: Client| async move {
-        let (side, blame): (_, fn(_) -> _) = match store {
-            Store::Source => (bucket.source(), Source),
-            Store::Keyfall => (bucket.target(&target), Target),
-        };
+        let (side, blame) = (bucket.side(store, &target), |error| store.blame(error));
         match import.options.verifies {
             true => read_rest(side, version, reading).await.map_err(blame),
             false => Description::read(side, version).await.map_err(blame),

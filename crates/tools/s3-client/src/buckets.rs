@@ -4,7 +4,7 @@ use http::Method;
 use percent_encoding::percent_decode_str;
 use roxmltree::Node;
 
-use crate::{Client, Error, Request, xml};
+use crate::{Client, Error, Request, Upload, xml};
 
 /// One line of a listing.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,7 +39,8 @@ pub struct Page {
 #[derive(Debug, Clone)]
 pub struct Marker {
     position: String,
-    version_id: Option<String>,
+    /// Of a version or an upload.
+    id: Option<String>,
 }
 
 impl Client {
@@ -128,6 +129,30 @@ impl Client {
         xml::parse(&self.send(request).await?, |root| page(root, Listed::Versions))
     }
 
+    /// One page of ListMultipartUploads, and where the next starts.
+    pub async fn uploads_page(
+        &self,
+        bucket: &str,
+        from: Option<&Marker>,
+    ) -> Result<(Vec<Upload>, Option<Marker>), Error> {
+        let request = Request::new(Method::GET, bucket, "")
+            .query("uploads", "")
+            .query("encoding-type", "url")
+            .optional_query("key-marker", from.map(|it| &*it.position))
+            .optional_query("upload-id-marker", from.and_then(|it| it.id.as_deref()));
+        xml::parse(&self.send(request).await?, |root| {
+            let upload = |node| {
+                let key = url_decoded(&xml::required(node, "Key")?)?;
+                Ok(Upload { bucket: bucket.into(), key, id: xml::required(node, "UploadId")? })
+            };
+            let uploads = root.children().filter(|node| node.has_tag_name("Upload")).map(upload);
+            let uploads: Vec<_> = uploads.collect::<Result<_, Error>>()?;
+            let last = uploads.last().filter(|_| xml::is_true(root, "IsTruncated"));
+            let next = last.map(|it| Marker { position: it.key.clone(), id: Some(it.id.clone()) });
+            Ok((uploads, next))
+        })
+    }
+
     /// Every object under `prefix`.
     pub async fn list(&self, bucket: &str, prefix: &str) -> Result<Vec<Entry>, Error> {
         all_pages(|from| async move { self.list_page(bucket, prefix, from.as_ref()).await }).await
@@ -173,7 +198,7 @@ fn listing(bucket: &str, listed: Listed, prefix: &str, from: Option<&Marker>) ->
         Listed::Versions => request
             .query("versions", "")
             .optional_query("key-marker", position)
-            .optional_query("version-id-marker", from.and_then(|it| it.version_id.as_deref())),
+            .optional_query("version-id-marker", from.and_then(|it| it.id.as_deref())),
     }
 }
 
@@ -195,8 +220,8 @@ fn page(root: Node, listed: Listed) -> Result<Page, Error> {
         Listed::Objects => xml::required(root, "NextContinuationToken")?,
         Listed::Versions => decoded(xml::required(root, "NextKeyMarker")?)?,
     };
-    let version_id = xml::optional(root, "NextVersionIdMarker");
-    Ok(Page { entries, folders, next: Some(Marker { position, version_id }) })
+    let id = xml::optional(root, "NextVersionIdMarker");
+    Ok(Page { entries, folders, next: Some(Marker { position, id }) })
 }
 
 fn url_decoded(key: &str) -> Result<String, Error> {

@@ -234,6 +234,7 @@ impl Expirer {
             keeps_steady_time: true,
             keeps_traces: true,
             knows_reimports: true,
+            doubts_imported_births: member.view().knows_import_guards(),
             ..Commit::default()
         };
         let entry = LogEntry::begin(&self.recorder, &name, expiry.target, shown_id);

@@ -96,8 +96,8 @@ impl Caller {
         }
         let input = request.input;
         let bucket = self.bucket(&input.bucket);
-        if let Some(is_moving) = request.headers.get(keyfall_proto::import::MOVING) {
-            self.set_moving(&bucket, is_moving == "true").await?;
+        if request.headers.get(keyfall_proto::import::MOVING).is_some_and(|it| it == "false") {
+            self.end_import(&bucket).await?;
             return Ok(S3Response::new(CreateBucketOutput::default()));
         }
         let object_lock = input.object_lock_enabled_for_bucket == Some(true);
@@ -115,10 +115,11 @@ impl Caller {
             }
         }
         if request.headers.contains_key(keyfall_proto::import::IMPORTING) {
-            let answer = self.begin_import(&bucket, &request.headers).await?;
+            let answer = self.begin_import(&bucket).await?;
             return Ok(S3Response::with_headers(CreateBucketOutput::default(), answer));
         }
-        let create = HomeChange::Create { object_lock }.by(self.author_with(&request.headers));
+        self.refuse_earlier_import()?;
+        let create = HomeChange::Create { object_lock }.by(self.author());
         match self.backend.change_bucket(self.warrant(), &bucket, create).await {
             Err(Failure::Refused(Refusal::BucketExists))
                 if self.backend.region == CLASSIC_REGION =>

@@ -28,6 +28,7 @@ impl Caller {
             max_retention: self.max_retention(),
             is_at_quota: self.backend.is_at_quota(self.tenant),
             knows_reimports: true,
+            doubts_imported_births: self.backend.member.view().knows_import_guards(),
             ..Commit::default()
         }
     }

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, HeaderValue};
-use keyfall_objects::{Found, Object, Part, Refusal, Selected, Selection, Wanted};
+use keyfall_objects::{Found, Layout, Object, Part, Refusal, Selected, Selection, Wanted};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::metadata::CONTENT_HEADERS;
 use keyfall_types::KeyVersion;
@@ -156,7 +156,7 @@ impl Caller {
             checksum,
             e_tag: convert::etag(object.etag).filter(|_| asks("ETag")),
             last_modified: convert::date(found.version.modified),
-            object_parts: (!found.manifest.is_empty()).then(parts),
+            object_parts: (object.etag.parts > 0 && !found.manifest.is_empty()).then(parts),
             object_size: asks("ObjectSize").then_some(object.size as i64),
             storage_class: asks("StorageClass").then(|| dto::StorageClass::from_static("STANDARD")),
             version_id: convert::shown_version(&found),
@@ -262,7 +262,13 @@ fn describe_selection(
         set(headers, "x-amz-checksum-type", checksum::type_name(whole.kind));
     }
     if matches!(selection, Selection::Part(_)) && object.etag.parts > 0 {
-        headers.insert("x-amz-mp-parts-count", object.etag.parts.into());
+        // A node of format 7 does not count them.
+        let parts = match (object.layout, selected.parts) {
+            (Layout::Whole(_), _) => 1,
+            (Layout::Parts(_), 0) => object.etag.parts,
+            (Layout::Parts(_), stored) => stored,
+        };
+        headers.insert("x-amz-mp-parts-count", parts.into());
     }
 }
 

@@ -1,22 +1,15 @@
 //! The headers with which `keyfall import` keeps clients out of a bucket, and gives a version the id,
 //! date and ETag that it had elsewhere.
 
-use std::time::Duration;
-
 use http::{HeaderMap, HeaderName, HeaderValue};
 use keyfall_objects::{Author, BucketName, Commit, Etag, Home, HomeChange, ObjectChange, Origin};
 use keyfall_proto::catalog::ObjectName;
-use keyfall_proto::import::{
-    AFTER, ETAG, IMPORTING, MODIFIED, UNDELETE, VERSION_ID, version_named,
-};
+use keyfall_proto::import::{AFTER, ETAG, IMPORTING, MODIFIED, VERSION_ID, version_named};
 use keyfall_types::{Timestamp, VersionId};
 use s3s::{S3Result, s3_error};
 
 use super::Caller;
 use super::convert::{self, number_header, text_header};
-
-/// A move that nobody ends must not make every delete leave a row for ever.
-const LONGEST_PAUSE_OF_A_MOVE: Duration = Duration::from_hours(30 * 24);
 
 pub(super) fn importing_header(home: &Home) -> HeaderMap {
     let header = (HeaderName::from_static(IMPORTING), HeaderValue::from_static("true"));
@@ -33,13 +26,9 @@ impl Caller {
     }
 
     /// Returns the headers of the answer.
-    pub(super) async fn begin_import(
-        &self,
-        bucket: &BucketName,
-        headers: &HeaderMap,
-    ) -> S3Result<HeaderMap> {
+    pub(super) async fn begin_import(&self, bucket: &BucketName) -> S3Result<HeaderMap> {
         self.check_may_close_buckets()?;
-        let begin = HomeChange::BeginImport(()).by(self.author_with(headers));
+        let begin = HomeChange::BeginImport(()).by(self.creator());
         self.backend.change_bucket(self.warrant(), bucket, begin).await?;
         Ok(importing_header(&self.backend.home(bucket).await?))
     }
@@ -51,26 +40,34 @@ impl Caller {
         Ok(())
     }
 
-    pub(super) async fn set_moving(&self, bucket: &BucketName, is_moving: bool) -> S3Result {
-        if !self.rights.imports() {
-            return Err(s3_error!(AccessDenied, "Only `keyfall import` may move a bucket."));
+    pub(super) async fn end_import(&self, bucket: &BucketName) -> S3Result {
+        self.check_may_close_buckets()?;
+        self.configure(bucket, HomeChange::SetMoveEnd(None)).await
+    }
+
+    /// The command of release 0.3.0 begins so, and would then write to an open bucket.
+    pub(super) fn refuse_earlier_import(&self) -> S3Result {
+        match self.rights.imports() {
+            true => {
+                Err(s3_error!(InvalidRequest, "Use `keyfall import` of the cluster's release."))
+            }
+            false => Ok(()),
         }
-        let end = is_moving.then(|| Timestamp::now().plus(LONGEST_PAUSE_OF_A_MOVE));
-        self.configure(bucket, HomeChange::SetMoveEnd(end)).await
     }
 
     pub(super) fn author(&self) -> Author {
-        match self.rights.imports() {
-            true => Author::Import,
-            false => Author::Client,
+        if !self.rights.imports() {
+            Author::Client
+        } else if self.undeletes || !self.backend.member.view().knows_import_guards() {
+            Author::Import
+        } else {
+            Author::GuardedImport(())
         }
     }
 
-    pub(super) fn author_with(&self, headers: &HeaderMap) -> Author {
-        match self.author() {
-            Author::Import if headers.contains_key(UNDELETE) => Author::Undeleter,
-            author => author,
-        }
+    /// The author of a new version or bucket.
+    fn creator(&self) -> Author {
+        if self.rights.imports() && self.undeletes { Author::Undeleter } else { self.author() }
     }
 
     /// `commit`, with the origin that `headers` give, if any.
@@ -94,10 +91,10 @@ impl Caller {
             ),
             etag: etag.transpose()?,
             after: convert::parse_version(text_header(headers, AFTER))?,
-            needs_importing: headers.contains_key(IMPORTING),
+            needs_importing: !self.undeletes,
         };
         let chosen_id = Some(version_named(id).ok_or_else(|| unusable("a version id"))?);
-        let author = self.author_with(headers);
+        let author = self.creator();
         Ok(Commit { chosen_id, author, origin: Some(origin.into()), ..commit })
     }
 }

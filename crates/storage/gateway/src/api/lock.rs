@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use http::{HeaderMap, StatusCode};
 use keyfall_objects::{
-    Amendment, Author, Changed, Clock, DefaultRetention, HomeChange, Lock, ObjectChange, Period,
-    Refusal, Retention, RetentionMode, Wanted,
+    Amendment, Changed, Clock, DefaultRetention, HomeChange, Lock, ObjectChange, Period, Refusal,
+    Retention, RetentionMode, Wanted,
 };
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::operator::RecordLockChange;
@@ -167,7 +167,7 @@ impl Caller {
         let on = (input.legal_hold.and_then(|hold| parse_hold(hold.status?.as_str())))
             .ok_or_else(|| s3_error!(MalformedXML, "The status must be ON or OFF."))?;
         // The range lets no import lift a hold.
-        let lifts = !on && self.author() != Author::Import;
+        let lifts = !on && !self.rights.imports();
         if lifts && !self.rights.release_locks {
             return Err(s3_error!(AccessDenied, "This access key may not lift legal holds."));
         }

@@ -74,6 +74,8 @@ pub(crate) struct Caller {
     pub touched: Touched,
     /// The body is a form's file, which may be shorter than `Content-Length` says.
     pub is_length_a_bound: bool,
+    /// The request has the header of `keyfall import --undelete`.
+    undeletes: bool,
     exchange: Exchange,
 }
 
@@ -97,6 +99,7 @@ impl Caller {
             trailers,
             touched: Touched::default(),
             is_length_a_bound: false,
+            undeletes: false,
             exchange,
         }
     }
@@ -217,6 +220,7 @@ macro_rules! operations {
             Box::pin(async move {
                 let mut caller: Caller = request.extensions.remove().expect("admission adds it");
                 request.headers.extend(std::mem::take(&mut caller.withheld));
+                caller.undeletes = request.headers.contains_key(keyfall_proto::import::UNDELETE);
                 caller.confirm_access().await?;
                 caller.$method(request).await
             })

@@ -53,7 +53,6 @@ fn taken_by(operation: &str) -> &'static [&'static str] {
             x-amz-object-ownership",
             keyfall_proto::import::IMPORTING,
             keyfall_proto::import::MOVING,
-            keyfall_proto::import::UNDELETE,
         ],
         "PutBucketAcl" => &["x-amz-acl"],
         "PutObjectAcl" => &["x-amz-acl", keyfall_proto::import::DELETABLE],
@@ -69,7 +68,7 @@ pub(super) fn check(operation: &str, name: &HeaderName, value: &HeaderValue) -> 
     if value.is_empty() || !(name.starts_with("x-amz-") || name.starts_with("if-")) {
         return Ok(());
     }
-    let lists = [OF_ANY_WRITE].iter().chain(taken_by(operation));
+    let lists = [OF_ANY_WRITE, keyfall_proto::import::UNDELETE].iter().chain(taken_by(operation));
     let is_it = |taken: &str| taken == name || taken.ends_with('-') && name.starts_with(taken);
     if !lists.flat_map(|list| list.split(' ')).any(is_it) {
         return Err(lacking(format_args!("the header {name} in {operation}")));

@@ -25,6 +25,7 @@ struct Calendar {
     least_time: Timestamp,
     day: Duration,
     aging: Aging,
+    doubts_imported_births: bool,
 }
 
 /// Where a version stands among its key's.
@@ -83,7 +84,9 @@ impl Calendar {
                         };
                         let is_over = |since| self.has_come(Expiration::Days(rule.days), since);
                         (is_over(successor)
-                            || version.replaced.as_deref().copied().is_some_and(is_over))
+                            || version
+                                .replaced_at(self.doubts_imported_births)
+                                .is_some_and(is_over))
                             && !object.is_some_and(is_kept)
                     })
                 }
@@ -100,8 +103,9 @@ impl Calendar {
 
 pub(crate) fn is_due(rows: &dyn Rows, clock: Clock, name: &ObjectName, expiry: &Expiry) -> bool {
     let (at, rule) = (&name.position(), &expiry.rule);
-    let calendar =
-        Calendar { clock, least_time: expiry.least_time, day: expiry.day, aging: expiry.aging };
+    let Expiry { least_time, day, aging, .. } = *expiry;
+    let doubts_imported_births = expiry.commit.doubts_imported_births;
+    let calendar = Calendar { clock, least_time, day, aging, doubts_imported_births };
     let (id, modified, successor) = match expiry.target {
         Expiring::Version { id, modified, successor } => (id, modified, successor),
         Expiring::Upload(id) => {

@@ -103,7 +103,7 @@ impl ExpirySearch {
         let Some((subject, from)) = self.next.take() else { return Vec::new() };
         let (day, epoch, aging) =
             (lifecycle.day, lifecycle.epoch, Aging::ToMidnight { upgraded_at });
-        let calendar = Calendar { clock, least_time, day, aging };
+        let calendar = Calendar { clock, least_time, day, aging, doubts_imported_births: true };
         let mut page = Page { rows, calendar, rows_left: most_rows, due: Vec::new() };
         let rest = Span { start: from, end: self.bounds.end.clone() };
         for walk in walks(&lifecycle.rules).into_iter().filter(|walk| walk.subject >= subject) {

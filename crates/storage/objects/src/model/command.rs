@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attributes, BucketName, BucketState, Checksum, ChecksumKind, CorsRule, DefaultRetention, Etag,
-    Expiry, Lifecycle, Object, Pairs, Part, Retention,
+    Expiry, Lifecycle, Object, Pairs, Part, Refusal, Retention,
 };
 
 /// The time that a range's leader wrote in the log beside a command.
@@ -146,6 +146,23 @@ pub enum ObjectChange {
     AllowDelete(VersionId),
 }
 
+impl ObjectChange {
+    /// `None` if the change names none.
+    pub(crate) fn author_mut(&mut self) -> Option<&mut Author> {
+        match self {
+            Self::Put { commit, .. }
+            | Self::Delete { commit, .. }
+            | Self::CompleteUpload { commit, .. } => Some(&mut commit.author),
+            Self::Amend { author, .. } => Some(author),
+            Self::Expire(expiry) => Some(&mut expiry.commit.author),
+            Self::StartUpload { .. }
+            | Self::PutPart { .. }
+            | Self::AbortUpload(_)
+            | Self::AllowDelete(_) => None,
+        }
+    }
+}
+
 /// A change to a version that leaves its content, id and date alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
@@ -236,6 +253,10 @@ pub struct Commit {
     /// The tenant's cap, which the bucket's default retention may be above.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub max_retention: Option<std::time::Duration>,
+    /// Every replica knows that a removed version's date counts for nothing if it was imported.
+    /// See [`crate::Version::replaced`].
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub doubts_imported_births: bool,
 }
 
 /// Who makes a change, which matters to later imports.
@@ -252,6 +273,20 @@ pub enum Author {
     Undeleter,
     /// A lifecycle rule, which judges one version and not its key.
     Rule,
+    /// An [`Self::Import`] that may change only a bucket that is importing.
+    #[serde(with = "keyfall_types::only_v8")]
+    GuardedImport(()),
+}
+
+impl Author {
+    /// As whom it acts, unless it may not change the bucket at all. Every change passes here first.
+    pub(crate) fn admitted(self, is_importing: bool) -> Result<Self, Refusal> {
+        match self {
+            Self::GuardedImport(()) if is_importing => Ok(Self::Import),
+            Self::GuardedImport(()) => Err(Refusal::ChangedByClient),
+            author => Ok(author),
+        }
+    }
 }
 
 /// What an imported version was in the other store. It gets no default retention, and lifecycle rules

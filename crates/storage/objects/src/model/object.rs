@@ -27,6 +27,8 @@ pub struct Version {
     #[serde(default, with = "keyfall_types::since_v5")]
     pub imported_id: Option<String>,
     /// The birth of the version that made it noncurrent, once that one has been removed.
+    /// An imported birth proves nothing, since its store may have removed that version before it wrote
+    /// the next, and this one was then current again.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub replaced: Option<Box<Birth>>,
 }
@@ -44,6 +46,10 @@ impl Version {
     pub(crate) fn birth(&self) -> Birth {
         let is_imported = self.imported_id.is_some();
         Birth { date: self.modified, steady_time: self.steady_time, is_imported }
+    }
+
+    pub(crate) fn replaced_at(&self, doubts_imported: bool) -> Option<Birth> {
+        self.replaced.as_deref().copied().filter(|it| !(doubts_imported && it.is_imported))
     }
 
     pub fn shown_id(&self) -> String {

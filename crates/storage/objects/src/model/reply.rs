@@ -170,6 +170,10 @@ pub struct Selected {
     pub first: ChunkPage,
     /// What follows `first` and its `rest`.
     pub later: Vec<Piece>,
+    /// How many parts the object is stored in, if one was selected. An imported ETag may name another
+    /// number. Zero if it is stored whole.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub parts: u16,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,13 +2,13 @@
 
 use keyfall_objects::*;
 use keyfall_proto::import::version_named;
-use keyfall_types::{Timestamp, VersionId};
+use keyfall_types::{Timestamp, UploadId, VersionId};
 
 use crate::ranges::Ranges;
 
-const FIRST: &str = "3f8e2c1a-0000-4000-8000-000000000001";
+pub const FIRST: &str = "3f8e2c1a-0000-4000-8000-000000000001";
 /// It looks like one of Keyfall's own, of another sequence number.
-const SECOND: &str = "000000000000000100000000000000ff";
+pub const SECOND: &str = "000000000000000100000000000000ff";
 
 impl Ranges {
     pub fn import(&mut self, id: &str, after: &str) -> Result<Changed, Refusal> {
@@ -77,7 +77,7 @@ fn a_null_version_replaces_only_one_that_was_imported_and_is_not_locked() {
 
 impl Ranges {
     /// Appends a version that the source wrote at `ms`.
-    fn import_as(&mut self, author: Author, id: &str, ms: u64) -> Result<(), Refusal> {
+    pub fn import_as(&mut self, author: Author, id: &str, ms: u64) -> Result<(), Refusal> {
         let after = self.list(Listed::Versions, "", "", 9).first().map(|it| match it.item {
             Item::Version { id, .. } => id,
             _ => unreachable!(),
@@ -565,4 +565,59 @@ fn an_import_of_format_6_overlooks_a_changed_version_whose_place_is_outdated() {
     let commit = of_format_6(&mut ranges);
     ranges.delete_with(id, commit);
     assert_eq!(ranges.list(Listed::Versions, "", "", 9).len(), 4);
+}
+
+#[test]
+fn a_guarded_import_changes_nothing_once_its_bucket_is_open() {
+    let author = Author::GuardedImport(());
+    for (is_open, outcome) in [(false, Ok(())), (true, UNDOES)] {
+        let mut ranges = Ranges::importing(true);
+        ranges.import_as(author, FIRST, 1000).unwrap();
+        ranges.change_bucket(HomeChange::SetObjectLock(None).by(author)).unwrap();
+        for _ in 0..2 * usize::from(is_open) {
+            ranges.change_bucket(HomeChange::SetMoveEnd(None).by(author)).unwrap();
+        }
+        for change in [
+            HomeChange::SetTags(Pairs::new()),
+            HomeChange::SetCors(Vec::new()),
+            HomeChange::SetLifecycle(Lifecycle::default()),
+            HomeChange::SetVersioning { enabled: true },
+            HomeChange::SetObjectLock(None),
+            HomeChange::SetPublicAccessBlock(None),
+            HomeChange::SetOwnershipControls(true),
+        ] {
+            assert_eq!(ranges.change_bucket(change.by(author)).map(drop), outcome);
+        }
+        for amendment in [Amendment::Tags(Pairs::new()), Amendment::LegalHold(true)] {
+            assert_eq!(ranges.amend_as(author, amendment), outcome);
+        }
+        assert_eq!(ranges.import_as(author, SECOND, 2000), outcome);
+    }
+}
+
+#[test]
+fn an_imported_object_has_the_parts_that_it_is_stored_in_unless_its_etag_names_none() {
+    for (in_etag, expected) in [(0, (0..30, 0)), (5, (0..10, 2))] {
+        let (mut ranges, upload) = (Ranges::with_bucket(false), UploadId([1; 16]));
+        let (checksum, attributes, keeps_steady_time) = Default::default();
+        let start = ObjectChange::StartUpload { upload, checksum, attributes, keeps_steady_time };
+        ranges.change("a", start).unwrap();
+        let parts = [(1, 10), (2, 20)].map(|(number, size)| {
+            let body = ranges.body(&[size]);
+            let write = body.written.write;
+            ranges.change("a", ObjectChange::PutPart { upload, number, body }).unwrap();
+            (number, write)
+        });
+        let (etag, modified) = (Some(Etag { parts: in_etag, ..ETAG }), Timestamp(5));
+        let origin =
+            Origin { id: "null".into(), modified, etag, after: None, needs_importing: false };
+        let (chosen_id, origin) = (Some(VersionId::NULL), Some(origin.into()));
+        let commit = Commit { chosen_id, origin, ..ranges.commit() };
+        let assembly =
+            Assembly { parts: parts.into(), md5: [0; 16], checksum: None, contents: Vec::new() };
+        ranges.change("a", ObjectChange::CompleteUpload { upload, assembly, commit }).unwrap();
+
+        let found = ranges.find("a", None, Wanted::Chunks(Selection::Part(1))).unwrap();
+        assert_eq!(found.selected.map(|it| (it.bytes, it.parts)), Some(expected));
+    }
 }

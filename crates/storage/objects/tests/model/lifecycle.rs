@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use keyfall_objects::*;
 use keyfall_proto::catalog::ObjectName;
+use keyfall_proto::import::version_named;
 use keyfall_types::{Timestamp, UploadId, VersionId};
 
+use crate::imports::{FIRST, SECOND};
 use crate::ranges::{Ranges, answer, bucket};
 
 const DAY: u64 = 86_400_000;
@@ -376,4 +378,52 @@ fn no_rule_acts_while_its_bucket_is_importing() {
     assert_eq!((searched(&ranges), due.len(), ranges.carry_out(due.clone())), (0, 1, 0));
     ranges.change_bucket(HomeChange::SetMoveEnd(None)).unwrap();
     assert_eq!((searched(&ranges), ranges.carry_out(due)), (1, 1));
+}
+
+/// The source removed the middle version on day 99, so the first was current until day 100. Keyfall
+/// gets the third before it loses the middle one, by a delete or as the null id passes on.
+fn after_a_rollback_in_the_source(ids: [&str; 2], format: u16) -> Ranges {
+    let mut ranges = Ranges::with_rules(true, &[noncurrent(60, 0)]);
+    for (id, day) in [(FIRST, 0), (ids[0], 1), (ids[1], 100)] {
+        ranges.import_as(Author::Undeleter, id, day * DAY).unwrap();
+    }
+    if ids[0] != ids[1] {
+        let commit = Commit { doubts_imported_births: format >= 8, ..ranges.commit() };
+        let (version, bypass_governance) = (version_named(ids[0]), false);
+        ranges.change("a", ObjectChange::Delete { version, bypass_governance, commit }).unwrap();
+    }
+    ranges
+}
+
+#[test]
+fn a_version_that_the_source_took_back_makes_no_older_one_expire_early() {
+    for (ids, format) in [([SECOND, "null"], 7), ([SECOND, "null"], 8), (["null"; 2], 8)] {
+        let mut ranges = after_a_rollback_in_the_source(ids, format);
+        assert_eq!([ranges.expire_at(159 * DAY), ranges.expire_at(161 * DAY)], [0, 1]);
+    }
+}
+
+#[test]
+fn the_range_refuses_that_early_expiry_too_unless_it_replays_format_7() {
+    for doubts_imported_births in [false, true] {
+        let mut ranges = after_a_rollback_in_the_source([SECOND, "null"], 7);
+        ranges.set_time(161 * DAY);
+        let (name, expiry) = ranges.search().remove(0);
+        ranges.set_time(159 * DAY);
+        let commit = Commit { doubts_imported_births, ..ranges.commit() };
+        let expire = ObjectChange::Expire(Expiry { commit, ..expiry }.into());
+        assert_eq!(ranges.write(Command::Object(name, expire)).is_err(), doubts_imported_births);
+    }
+}
+
+#[test]
+fn the_days_of_such_a_version_still_run_while_its_successors_come_and_go() {
+    let mut ranges = after_a_rollback_in_the_source([SECOND, "null"], 7);
+    let mut successor = VersionId::NULL;
+    for day in [110, 140, 165] {
+        ranges.set_time(day * DAY);
+        let covered = std::mem::replace(&mut successor, ranges.add("a"));
+        ranges.delete("a", Some(covered), false).unwrap();
+    }
+    assert_eq!(ranges.expire_at(171 * DAY), 1);
 }

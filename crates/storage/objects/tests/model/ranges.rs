@@ -134,6 +134,7 @@ impl Ranges {
             keeps_steady_time: true,
             keeps_traces: true,
             knows_reimports: true,
+            doubts_imported_births: true,
             ..Commit::default()
         }
     }
