@@ -5,18 +5,20 @@ from __future__ import annotations
 import csv
 import time
 from collections import Counter
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 
 import raw
 from cluster import MIB
 
-from .faults import WallClock
-from .lab import STORAGE, Bucket, Lab
+from .faults import WallClock, failing
+from .lab import STORAGE, Bucket, Env, Lab
 from .test_rights import add_token
 from .verdicts import require, within
 
@@ -71,6 +73,7 @@ def test_the_running_hour_has_each_request_and_says_what_a_crash_may_have_lost(l
     for name, total in expected.items():
         assert sum(int(row[name]) for row in rows if row["tenant"] == "acme") == total
     assert "BYTE-HOURS" in lab.order("tenant", "usage", "acme", "--since", "1h")
+    assert sums(lab.admin("tenant", "usage", "acme", "--since=2000-01-01")[0]["hours"]) == expected
     for wrong in (["--csv"], ["--since", "soon"], ["--since", "1h", "--until", "2h"]):
         assert lab.attempt("tenant", "usage", *wrong).returncode == 2
 
@@ -193,7 +196,7 @@ def pass_an_hour_twice(lab: Lab, closed_at: int, read_at: int) -> tuple[Counter[
 def test_an_hour_that_was_closed_punctually_gets_the_traffic_of_its_second_passing(
     lab: Lab,
 ) -> None:
-    expected, (hour, _) = pass_an_hour_twice(lab, closed_at=5, read_at=15)
+    expected, (hour, _) = pass_an_hour_twice(lab, closed_at=5, read_at=7)
     assert (sums([hour]), hour["byte_hours"], hour["complete"]) == (expected, 3 * MIB, True)
 
 
@@ -219,3 +222,88 @@ def test_a_tenants_deletion_leaves_its_earlier_hours_their_bytes(lab: Lab) -> No
     lab.order("tenant", "delete", "acme", "--yes")
     last = [(it["byte_hours"], it["complete"]) for it in hours(lab, "acme")[-2:]]
     assert last == [(MIB, True), (0, True)]
+
+
+def shift_to(minute: int) -> int:
+    """What takes the clocks to that minute of the present hour."""
+    return minute * 60 - int(time.time()) % HOUR
+
+
+@contextmanager
+def at(clock: WallClock, shift: int) -> Iterator[None]:
+    """The clients' clocks go with the nodes'."""
+    clock.shift(shift)
+
+    def now() -> datetime:
+        return datetime.fromtimestamp(time.time() + shift, UTC)
+
+    with patch("botocore.auth.get_current_datetime", now):
+        yield
+
+
+@pytest.mark.parametrize("days", [-3, 3])
+def test_an_hour_in_which_the_clocks_jumped_is_not_complete(lab: Lab, days: int) -> None:
+    clock, right = WallClock(lab), shift_to(20)
+    lab.plan()
+    with at(clock, right):
+        lab.up(clock.env)
+        bucket = lab.bucket("acme")
+        assert [it["complete"] for it in hours(lab, "acme")] == [True]
+    for shift in (right + days * 24 * HOUR, right):
+        with at(clock, shift):
+            is_served = within(60, lambda: bucket.send("PUT", "key", bytes(1000)).status == 200)
+            require(is_served, "the nodes do not follow the clock")
+            # Nodes take each other's clocks for the right ones for some seconds.
+            time.sleep(8)
+            bucket.must("PUT", "key", bytes(1000))
+
+    assert not hours(lab, "acme")[0]["complete"]
+
+
+@contextmanager
+def after_a_stored_hour(lab: Lab, minutes: int, env: Env) -> Iterator[tuple[Bucket, Env]]:
+    """The cluster was off from just before that hour's end until so many minutes after it."""
+    clock, shift = WallClock(lab), shift_to(55)
+    lab.plan()
+    with at(clock, shift):
+        lab.up(clock.env)
+        bucket = lab.bucket("acme")
+        bucket.must("PUT", "key", bytes(MIB))
+    lab.dev("down")
+    libraries = " ".join(it["LD_PRELOAD"] for it in (env, clock.env) if it)
+    with at(clock, shift + (5 + minutes) * 60):
+        env = clock.env | env | {"LD_PRELOAD": libraries}
+        lab.up(env)
+        yield bucket, env
+
+
+def closed_hour(lab: Lab) -> Any:
+    assert within(120, lambda: hours(lab, "acme")[0]["closed"], every=2)
+    return hours(lab, "acme")[0]
+
+
+@pytest.mark.time_limit(300)
+def test_a_count_long_after_an_hour_does_not_make_it_complete(lab: Lab) -> None:
+    with after_a_stored_hour(lab, 40, {}) as (bucket, _):
+        bucket.must("DELETE", "key")
+        hour = closed_hour(lab)
+    assert hour["byte_hours"] == MIB or not hour["complete"]
+
+
+@pytest.mark.time_limit(400)
+def test_an_hour_is_closed_only_with_figures_that_outlast_a_holder(lab: Lab) -> None:
+    fault = failing(lab, "rename", "*/storage-[23]/*access-log/0-*", "error").begin()
+    with after_a_stored_hour(lab, 5, fault.env) as (bucket, env):
+        first = lab.data("storage-1") / "access-log"
+        require(within(120, lambda: any(first.glob("0-*"))), "no holder got a sheet")
+        assert not hours(lab, "acme")[0]["closed"]
+        lab.dev("stop", "storage-1")
+        bucket.through("storage-2").must("DELETE", "key")
+        fault.end()
+
+        billed = closed_hour(lab)
+
+        lab.start("storage-1", env)
+        lab.settle()
+        lab.dev("stop", "storage-2")
+        assert hours(lab, "acme")[0] == billed

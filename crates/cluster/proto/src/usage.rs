@@ -14,6 +14,9 @@ use crate::access_log::{Extent, LogSegmentId};
 
 /// The section of a segment that has [`Counted`] rows, or a [`Sheet`]. No tenant has this id.
 pub const USAGE_SECTION: TenantId = TenantId(u64::MAX);
+/// Stands for the tenant in a [`Counted`] that says that the gateway's clock stepped ahead in that
+/// hour. Its segment ends soon after the step. No tenant has this id.
+pub const STEP_AHEAD: TenantId = TenantId(u64::MAX - 1);
 /// Stands for the gateway in the ids of sheets. No node has this id.
 pub const SHEETS: NodeId = NodeId(0);
 /// Thirteen months, whichever they are.
@@ -120,8 +123,8 @@ impl Sheet {
     }
 }
 
-/// Replies with what the copy covers, and its counts for this tenant or for all. They are `None` if
-/// the gateway's release counted nothing.
+/// Replies with what the copy covers, and its counts for this tenant or for all, with any
+/// [`STEP_AHEAD`]. They are `None` if the gateway's release counted nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SumLogSegment(pub LogSegmentId, pub Option<TenantId>);
 
@@ -132,7 +135,8 @@ pub struct ListSheets;
 pub struct HeldSheets {
     /// Whether new sheets belong on this node.
     pub is_holder: bool,
-    /// `from` is the hour's start, and `to` when the sheet was made. `batches` counts its versions.
+    /// `from` is the hour's start, and `to` when the sheet was made. `batches` ranks its versions.
+    /// One that is not `is_last` is a draft.
     pub extents: Vec<Extent>,
 }
 

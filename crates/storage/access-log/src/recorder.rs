@@ -2,7 +2,7 @@
 //!
 //! No request ever waits for the log. Records that cannot be kept leave a gap, which readers name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -13,7 +13,8 @@ use keyfall_net::Net;
 use keyfall_proto::access_log::{
     AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId, NO_TENANT, OMITTED,
 };
-use keyfall_proto::usage::{Hour, Traffic};
+use keyfall_proto::usage::{Hour, STEP_AHEAD, Traffic};
+use keyfall_proto::view::LEAST_CORRECTION;
 use keyfall_types::{NodeId, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -63,6 +64,10 @@ struct Pending {
     overflowed_at: Option<Timestamp>,
     /// The last date that a record or a batch got.
     last_date: Timestamp,
+    /// The clock's last reading, and when it was taken.
+    last_reading: Option<(Timestamp, Instant)>,
+    /// The hours in which the clock stepped ahead.
+    steps_ahead: BTreeSet<Hour>,
     /// The earliest and the latest time of the refusals that got no record, by the tenant that
     /// is told of them, and by whether all the others are told too.
     omitted: BTreeMap<(TenantId, bool), (Timestamp, Timestamp)>,
@@ -96,6 +101,12 @@ impl Drop for Download {
 
 impl Pending {
     fn date(&mut self, now: Timestamp) -> Timestamp {
+        let read_at = Instant::now();
+        if let Some((before, at)) = self.last_reading.replace((now, read_at))
+            && now.since(before) >= read_at - at + LEAST_CORRECTION
+        {
+            self.steps_ahead.insert(Hour::of(before));
+        }
         if now > self.last_date || self.last_date.since(now) > CLOCK_JITTER {
             self.last_date = now;
         }
@@ -311,19 +322,27 @@ impl Recorder {
     pub(crate) async fn flush(&self, ends_stream: bool) -> Option<Extent> {
         let mut stream = self.stream.lock().await;
         let has_lease = self.member.has_lease();
+        let is_first =
+            stream.as_ref().is_some_and(|it| (it.extent.id.number, it.extent.batches) == (0, 0));
         let (pending, now, is_idle) = {
             let mut pending = self.pending.lock();
             let now = pending.date(self.member.common_clock());
             pending.note_omissions();
-            let usage = std::mem::take(&mut pending.usage);
+            let mut usage = std::mem::take(&mut pending.usage);
+            // The first lease may correct a clock by which nothing was counted.
+            if is_first && usage.is_empty() {
+                pending.steps_ahead.clear();
+            }
+            usage.extend(pending.steps_ahead.iter().map(|it| ((*it, STEP_AHEAD), Traffic::NONE)));
             pending.bytes += crate::usage::append(&mut pending.sections, usage);
             let downloads = std::mem::take(&mut pending.downloads);
             let is_idle = self.running.load(SeqCst) == 0 && downloads.is_empty();
-            let next = Pending { last_date: now, downloads, ..Pending::default() };
+            let last_reading = pending.last_reading;
+            let next = Pending { last_date: now, last_reading, downloads, ..Pending::default() };
             (std::mem::replace(&mut *pending, next), now, is_idle)
         };
         let segment = stream.as_mut()?;
-        if (segment.extent.id.number, segment.extent.batches) == (0, 0) {
+        if is_first {
             // Only the first lease tells whether this node's own clock is right.
             if !has_lease && pending.records == 0 && !ends_stream {
                 return None;
@@ -348,14 +367,15 @@ impl Recorder {
         let extent = segment.extent;
         let copies =
             self.send(segment, StoreBatches::new(extent, first_batch, pending.sections)).await;
-        let is_old = segment.began.elapsed() >= SEGMENT_AGE && copies >= MAJORITY;
+        let is_old = segment.began.elapsed() >= SEGMENT_AGE;
+        let is_over = (is_old || !pending.steps_ahead.is_empty()) && copies >= MAJORITY;
         if ends_stream {
             *stream = None;
         } else if pending.overflowed_at.is_some() {
             let from = now.max(extent.to.plus(Duration::from_millis(1)));
             self.begin_next(segment, from);
             return Some(segment.extent);
-        } else if segment.bytes >= SEGMENT_BYTES || is_old {
+        } else if segment.bytes >= SEGMENT_BYTES || is_over {
             self.begin_next(segment, extent.to);
         }
         Some(extent)

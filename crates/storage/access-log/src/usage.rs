@@ -76,7 +76,7 @@ fn sum(
     let mut sums = BTreeMap::<_, Traffic>::new();
     while !rest.is_empty() {
         let ((place, traffic), after) = take_marked::<Counted>(rest).map_err(io::Error::other)?;
-        if tenant.is_none_or(|wanted| wanted == place.1) {
+        if tenant.is_none_or(|wanted| [wanted, STEP_AHEAD].contains(&place.1)) {
             *sums.entry(place).or_default() += traffic;
         }
         rest = after;

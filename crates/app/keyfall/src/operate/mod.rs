@@ -114,6 +114,9 @@ pub fn date_after(life: std::time::Duration) -> Result<keyfall_types::Timestamp>
 fn parse_past_time(text: &str) -> Result<keyfall_types::Timestamp, &'static str> {
     use keyfall_types::{Timestamp, duration};
     let ago = |time| Timestamp(0).plus(Timestamp::now().since(Timestamp(0).plus(time)));
-    let time = text.parse().ok().or_else(|| duration::parse(text).ok().map(ago));
-    time.ok_or("give an RFC 3339 time such as 2030-01-31T09:00Z, or how long ago, such as 12h")
+    let date = || format!("{text}T00:00Z").parse().ok();
+    let time = text.parse().ok().or_else(|| duration::parse(text).ok().map(ago)).or_else(date);
+    time.ok_or(
+        "give an RFC 3339 time such as 2030-01-31T09:00Z, a date in UTC, or how long ago, such as 12h",
+    )
 }

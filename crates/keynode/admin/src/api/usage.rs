@@ -1,5 +1,6 @@
 //! A page of the hourly figures to bill by.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
@@ -49,40 +50,51 @@ pub async fn hours(caller: Caller, Query(period): Query<Period>) -> Answer<Usage
     let rows_per_hour = if tenant.is_some() { 1 } else { member.view().tenants.len().max(1) };
     let page_end = end.min(Hour(first.0 + ROWS_PER_PAGE.div_ceil(rows_per_hour) as u64));
 
-    let lost = || Sheet { has_gap: true, rows: Vec::new() };
-    let sheets = &sheets;
-    let read = |hour| async move { (hour, sheets.read(hour, tenant).await.unwrap_or_else(lost)) };
-    let closed = stream::iter((first.0..page_end.min(first_open).0).map(Hour)).map(read);
-    let mut found: Vec<_> = closed.buffered(SHEETS_AT_ONCE).collect().await;
+    let mut open = BTreeMap::new();
     if page_end > first_open.max(first) {
-        let open = sheets.open_hours(tenant, |_| false, COUNTING_TIME).await;
-        found.extend(open.sheets().take_while(|it| it.0 < page_end).filter(|it| it.0 >= first));
+        let hours = sheets.open_hours(tenant, |_| false, COUNTING_TIME).await;
+        open.extend(hours.sheets().take_while(|it| it.0 < page_end).filter(|it| it.0 >= first));
     }
+    let sheets = &sheets;
+    let read = |hour| {
+        let counted = open.remove(&hour);
+        async move {
+            // An open hour's draft may be the final sheet on a holder that does not answer.
+            let has_sheet = sheets.has(hour);
+            let stored =
+                if has_sheet || hour < first_open { sheets.read(hour, tenant).await } else { None };
+            // A sheet that cannot be read now may be read later.
+            let is_closed = hour < first_open && (stored.is_some() || !has_sheet);
+            let lost = Sheet { has_gap: true, rows: Vec::new() };
+            (hour, stored.or(counted).unwrap_or(lost), is_closed)
+        }
+    };
+    let hours = stream::iter((first.0..page_end.0).map(Hour)).map(read);
+    let found: Vec<_> = hours.buffered(SHEETS_AT_ONCE).collect().await;
     let view = member.view();
     // Leases share this runtime.
-    let page =
-        tokio::task::spawn_blocking(move || by_tenant(&view, tenant, &found, first_open, now));
+    let page = tokio::task::spawn_blocking(move || by_tenant(&view, tenant, &found, now));
     let tenants = page.await.map_err(|cause| ApiError::new(ErrorCode::Unavailable, cause))?;
     Ok(Json(UsagePage { tenants, next: (page_end < end).then(|| page_end.start()) }))
 }
 
-/// Of the deleted tenants, a list of all has only the hours in which they had anything.
+/// Each sheet comes with whether it is final. Of the deleted tenants, a list of all has only the
+/// hours in which they had anything.
 fn by_tenant(
     view: &ClusterView,
     asked: Option<TenantId>,
-    sheets: &[(Hour, Sheet)],
-    first_open: Hour,
+    sheets: &[(Hour, Sheet, bool)],
     now: Timestamp,
 ) -> Vec<TenantHours> {
     let mut names = Names::of(view).tenants;
     // A control that was restored from an earlier backup may not know a tenant any more.
-    for (id, _) in sheets.iter().flat_map(|(_, sheet)| &sheet.rows) {
+    for (id, _) in sheets.iter().flat_map(|(_, sheet, _)| &sheet.rows) {
         names.entry(*id).or_insert_with(|| Names::once_taken("unknown", *id));
     }
     names.retain(|id, _| asked.is_none_or(|asked| asked == *id));
     let of_tenant = |(id, tenant)| {
         let shows_all = asked.is_some() || view.tenants.get(&id).is_some_and(|it| !it.is_emptied());
-        let hours = sheets.iter().filter_map(|&(hour, ref sheet)| {
+        let hours = sheets.iter().filter_map(|&(hour, ref sheet, closed)| {
             let row @ Row { traffic, stored_bytes, is_estimate } = sheet.row(id);
             let millis = now.since(hour.start()).as_millis().min(Hour::MILLIS.into());
             (shows_all || row != Row::default()).then(|| HourOfUsage {
@@ -93,7 +105,7 @@ fn by_tenant(
                 requests: traffic.requests.total(),
                 requests_by_class: traffic.requests,
                 complete: !sheet.has_gap && !is_estimate,
-                closed: hour < first_open,
+                closed,
             })
         });
         Some(TenantHours { hours: hours.collect(), tenant })

@@ -1,5 +1,7 @@
-//! Reads and makes the hourly sheets of [`keyfall_proto::usage`].
+//! Reads the hourly sheets of [`keyfall_proto::usage`], and works out the hours that have none.
 
+mod clock_steps;
+mod closing;
 mod open_hours;
 
 use std::cmp::Reverse;
@@ -12,23 +14,23 @@ use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{Extent, GatewayLife, GetLogBounds, NO_TENANT};
 use keyfall_proto::control::{ControlError, ControlResult};
-use keyfall_proto::operator::{GetClusterStatus, Names};
+use keyfall_proto::operator::Names;
 use keyfall_proto::quota::GetUsage;
 use keyfall_proto::usage::*;
 use keyfall_types::{NodeId, TenantId, Timestamp};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+pub(crate) use self::clock_steps::ClockSteps;
+pub(crate) use self::closing::keep_closing_hours;
 pub(crate) use self::open_hours::{LoggedTraffic, OpenHours};
 use crate::api::logged_traffic;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const TICK: Duration = Duration::from_secs(30);
 /// By then every gateway has stored its counts of an hour, and one that was restarting is back.
 const CLOSING_DELAY: Duration = Duration::from_mins(5);
-/// For all of one closing's counts of stored bytes.
-const COUNTING_TIME: Duration = Duration::from_mins(30);
+/// A count that begins later after an hour does not tell what was stored in it.
+const LATEST_COUNT: Duration = Duration::from_mins(10);
 const COUNTS_AT_ONCE: usize = 8;
-const SHEETS_PER_TICK: usize = 48;
 /// Each tenant is counted this often even if it seems idle, since a change may commit late.
 const RECOUNT_EVERY_HOURS: u64 = 24;
 /// How far back the first sheet of a cluster may lie.
@@ -84,8 +86,18 @@ impl<'a> Sheets<'a> {
         sheet.to <= self.now.plus(CLOSING_DELAY / 2)
     }
 
+    /// The hour's newest sheet, unless that is from the future.
+    fn newest(&self, hour: Hour) -> Option<Extent> {
+        self.copies.get(&hour).map(|copies| copies[0].0).filter(|it| self.is_past(*it))
+    }
+
+    /// Whether a draft or a final sheet has the hour's figures.
+    pub fn has(&self, hour: Hour) -> bool {
+        self.newest(hour).is_some()
+    }
+
     fn last_closed(&self) -> Option<Hour> {
-        self.copies.iter().rfind(|(_, copies)| self.is_past(copies[0].0)).map(|(hour, _)| *hour)
+        self.copies.keys().copied().rfind(|hour| self.newest(*hour).is_some_and(|it| it.is_last))
     }
 
     /// Whether the hour has a sheet from the future that has yet to be [reopened](Self::reopen).
@@ -119,9 +131,10 @@ impl<'a> Sheets<'a> {
         self.copies.keys().take(1).copied().fold(self.first_open(), Hour::min)
     }
 
-    /// `None` if no copy reads.
+    /// `None` if no copy of the newest sheet reads. A final sheet has its draft's date and figures.
     pub async fn read(&self, hour: Hour, tenant: Option<TenantId>) -> Option<Sheet> {
-        for (_, node) in self.copies.get(&hour)? {
+        let copies = self.copies.get(&hour)?;
+        for (_, node) in copies.iter().filter(|(it, _)| it.to == copies[0].0.to) {
             if let Ok(Ok(sheet)) = self.net.call(*node, ReadSheet(hour, tenant), CALL_TIMEOUT).await
             {
                 return Some(sheet);
@@ -142,17 +155,22 @@ impl<'a> Sheets<'a> {
             true => Some(Sheet::default()),
             false => self.read(Hour(first.0 - 1), tenant).await,
         };
-        let gateways = self.gateways.clone();
-        let logged = logged_traffic(self.net, member, gateways, (first, running), tenant).await;
         let view = member.view();
         let asked = view.tenants.iter().filter(|(id, _)| tenant.is_none_or(|it| it == **id));
         let tenants = asked.clone().map(|(id, it)| (*id, it.is_emptied().then_some(0))).collect();
-        let mut open = OpenHours { first, running, previous, logged, tenants };
-        for (id, deleted) in asked.filter(|(_, it)| it.is_emptied()) {
-            // Its deletion revoked its last key.
-            let revoked = deleted.history.values().next_back().and_then(|it| it.revoked.as_ref());
-            revoked.inspect(|act| open.note_deletion(*id, Hour::of(act.time)));
-        }
+        let read_log = async |open: &mut OpenHours| {
+            let (gateways, hours) = (self.gateways.clone(), (first, running));
+            open.logged = logged_traffic(self.net, member, gateways, hours, tenant).await;
+            for (id, deleted) in asked.clone().filter(|(_, it)| it.is_emptied()) {
+                // Its deletion revoked its last key.
+                let revoked =
+                    deleted.history.values().next_back().and_then(|it| it.revoked.as_ref());
+                revoked.inspect(|act| open.note_deletion(*id, Hour::of(act.time)));
+            }
+        };
+        let (logged, counted_in_time) = Default::default();
+        let mut open = OpenHours { first, running, previous, logged, tenants, counted_in_time };
+        read_log(&mut open).await;
         let are_all_due = self.has_skipped_a_reopened_hour();
         let mut names = Names::of(&view).tenants;
         names.retain(|id, _| {
@@ -160,89 +178,23 @@ impl<'a> Sheets<'a> {
                 && (are_all_due || open.needs_count(*id) || is_due(*id))
         });
         let count = |(id, tenant)| async move {
-            (id, member.call_control_for(GetUsage { tenant }, patience).await.ok())
+            let is_in_time = member.common_clock() <= running.start().plus(LATEST_COUNT);
+            (id, is_in_time, member.call_control_for(GetUsage { tenant }, patience).await.ok())
         };
         let mut counts = stream::iter(names).map(count).buffer_unordered(COUNTS_AT_ONCE);
+        let mut is_any_late = false;
         let counting = async {
-            while let Some((id, usage)) = counts.next().await {
+            while let Some((id, is_in_time, usage)) = counts.next().await {
                 open.tenants.insert(id, usage.map(|it| it.bytes));
+                open.counted_in_time.extend(is_in_time.then_some(id));
+                is_any_late |= !is_in_time;
             }
         };
         _ = timeout(patience, counting).await;
+        // A late count holds for earlier hours only if nothing had changed by its end.
+        if is_any_late && first < running {
+            read_log(&mut open).await;
+        }
         open
-    }
-
-    async fn close_due_hours(&self) -> ControlResult<()> {
-        let due = Hour::of(self.now.minus(CLOSING_DELAY));
-        let is_turn = |id: TenantId| id.0 % RECOUNT_EVERY_HOURS == due.0 % RECOUNT_EVERY_HOURS;
-        let open = self.open_hours(None, is_turn, COUNTING_TIME).await;
-        for (hour, sheet) in open.sheets().take_while(|(hour, _)| *hour < due).take(SHEETS_PER_TICK)
-        {
-            self.close(hour, sheet).await?;
-        }
-        Ok(())
-    }
-
-    /// For an hour that passes a second time. The clocks would reach its sheet's date before it is
-    /// due, and the sheet would pass for final without the new traffic.
-    async fn reopen(&self, hour: Hour) -> ControlResult<()> {
-        let unread = || ControlError::Unavailable("no copy of the sheet reads".into());
-        let sheet = self.read(hour, None).await.ok_or_else(unread)?;
-        self.store(hour, Sheet { has_gap: true, ..sheet }, date_of_reopened(hour)).await
-    }
-
-    async fn close(&self, hour: Hour, mut sheet: Sheet) -> ControlResult<()> {
-        // Clocks that have gone far back must not put an hour whose log has expired in a sheet's place.
-        let requests =
-            |it: &Sheet| it.rows.iter().map(|it| it.1.traffic.requests.total()).sum::<u64>();
-        if let Some(earlier) =
-            self.read(hour, None).await.filter(|it| requests(it) > requests(&sheet))
-        {
-            sheet = earlier;
-        }
-        self.store(hour, sheet, self.now).await
-    }
-
-    async fn store(&self, hour: Hour, sheet: Sheet, date: Timestamp) -> ControlResult<()> {
-        let batches = self.copies.get(&hour).map_or(0, |copies| copies[0].0.batches) + 1;
-        let (id, from, lead) = (hour.sheet_id(), hour.start(), Duration::ZERO);
-        let extent = Extent { id, batches, from, to: date, is_last: true, lead };
-        let store = |node| self.net.call(node, StoreSheet(extent, sheet.clone()), CALL_TIMEOUT);
-        let outcomes = join_all(Vec::from_iter(self.holders.iter().copied().map(store))).await;
-        match outcomes.iter().filter(|it| matches!(it, Ok(Ok(())))).count() {
-            MAJORITY.. => Ok(()),
-            _ => Err(ControlError::Unavailable("too few storage nodes took the sheet".into())),
-        }
-    }
-}
-
-/// Each key voter runs this, and the one that leads control makes the sheets. Two that both believe
-/// so do no harm, since a holder keeps the first sheet that it gets.
-pub(crate) async fn keep_closing_hours(net: Net, member: Member, name: String) {
-    let mut closed_before = None;
-    loop {
-        sleep(TICK).await;
-        let due = Hour::of(member.common_clock().minus(CLOSING_DELAY));
-        // A restored control may lack tenants until it has heard the disks.
-        if closed_before == Some(due) || member.view().restoration.awaits_disks {
-            continue;
-        }
-        closed_before = None;
-        let round = async {
-            let sheets = Sheets::list(&net, &member).await?;
-            let is_behind = sheets.first_open() < due;
-            if !is_behind && !sheets.was_closed_early(due) {
-                closed_before = Some(due);
-            } else if member.call_control(GetClusterStatus).await?.leader == name {
-                match is_behind {
-                    true => sheets.close_due_hours().await?,
-                    false => sheets.reopen(due).await?,
-                }
-            }
-            ControlResult::Ok(())
-        };
-        if let Err(error) = round.await {
-            tracing::info!(%error, "cannot sum up the last hour's usage yet; will try again");
-        }
     }
 }

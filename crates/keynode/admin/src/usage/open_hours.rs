@@ -23,6 +23,8 @@ pub(crate) struct OpenHours {
     pub logged: LoggedTraffic,
     /// What each tenant stores at present. It is `None` unless that has just been counted.
     pub tenants: BTreeMap<TenantId, Option<u64>>,
+    /// Those whose count began so early in the running hour that it holds for the hour before.
+    pub counted_in_time: BTreeSet<TenantId>,
 }
 
 const UNKNOWN: Row = Row { traffic: Traffic::NONE, stored_bytes: 0, is_estimate: true };
@@ -63,7 +65,12 @@ impl OpenHours {
                 let (stored_bytes, is_estimate) = match *count {
                     Some(count) if *last_change <= Some(hour) => (count, false),
                     _ if !has_changed => (row.stored_bytes, row.is_estimate),
-                    Some(count) if hour.next() >= self.running => (count, false),
+                    Some(count) if hour == self.running => (count, false),
+                    Some(count)
+                        if hour.next() == self.running && self.counted_in_time.contains(id) =>
+                    {
+                        (count, false)
+                    }
                     _ => (count.unwrap_or(u64::MAX).min(row.stored_bytes), true),
                 };
                 *row = Row { traffic, stored_bytes, is_estimate };
@@ -91,6 +98,7 @@ mod tests {
             previous: Some(Sheet { has_gap: false, rows }),
             logged: LoggedTraffic { tenants, gaps: gaps.iter().copied().map(Hour).collect() },
             tenants: [(ACME, count)].into(),
+            counted_in_time: [ACME].into(),
         }
     }
 
@@ -120,6 +128,13 @@ mod tests {
         assert_eq!(stored(&hours(&[1, 3], &[], Some(500))), [-100, -100, 500, 500]);
         assert_eq!(stored(&hours(&[1, 3], &[], Some(20))), [-20, -20, 20, 20]);
         assert_eq!(stored(&hours(&[3], &[], None)), [100, 100, -100, -100]);
+    }
+
+    #[test]
+    fn a_late_count_holds_only_if_nothing_has_changed_since_the_hour() {
+        let late = |writes| OpenHours { counted_in_time: [].into(), ..hours(writes, &[], Some(0)) };
+        let is_estimate = |it: OpenHours| it.sheets().nth(2).unwrap().1.row(ACME).is_estimate;
+        assert_eq!([late(&[3]), late(&[3, 4])].map(is_estimate), [false, true]);
     }
 
     #[test]

@@ -122,8 +122,7 @@ impl Service {
     ) -> ControlResult<TenantUsage> {
         let state = self.read().await?;
         let id = state.tenant_named(&tenant)?;
-        let found = self.shared_count(id, COUNT_WAIT).await?.filter(SurveyRecord::has_passed);
-        let found = found.ok_or_else(unanswered)?;
+        let found = self.count_exactly(id).await?;
         let (counts, quota) = (found.counts(), state.view.tenants[&id].quota);
         let record_bytes = found.findings().map(|it| it.record_bytes).sum();
         Ok(TenantUsage {
@@ -133,6 +132,19 @@ impl Service {
             objects: counts.versions,
             quota,
         })
+    }
+
+    /// A count during a split or a merge can have some rows twice, and is then made again.
+    async fn count_exactly(&self, id: TenantId) -> ControlResult<SurveyRecord> {
+        const TRIES: usize = 3;
+        for _ in 0..TRIES {
+            let found = self.shared_count(id, COUNT_WAIT).await?.filter(SurveyRecord::has_passed);
+            let found = found.ok_or_else(unanswered)?;
+            if !found.has_overlap() {
+                return Ok(found);
+            }
+        }
+        Err(ControlError::Unavailable("ranges of the catalog changed during each count".into()))
     }
 
     /// Under one lock, so that an upload is never seen as running without word of its end.

@@ -6,12 +6,12 @@ use futures::{StreamExt, stream};
 use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{Extent, GatewayLife, Window};
-use keyfall_proto::usage::{Counted, Hour, SumLogSegment};
+use keyfall_proto::usage::{Counted, Hour, STEP_AHEAD, SumLogSegment};
 use keyfall_types::{NodeId, TenantId, Timestamp};
 
 use super::cursor::Gap;
 use super::{READ_TIMEOUT, SEGMENTS_AT_ONCE, SEGMENTS_PER_PAGE, begin, next_segments};
-use crate::usage::LoggedTraffic;
+use crate::usage::{ClockSteps, LoggedTraffic};
 
 /// Of the hours from `first` to `last`, with every request that was answered before the call.
 pub(crate) async fn logged_traffic(
@@ -25,6 +25,7 @@ pub(crate) async fn logged_traffic(
         (member.view(), Window { since: first.start(), until: Timestamp(u64::MAX) });
     let mut cursor = begin(net, member, gateways, window).await;
     let (mut tenants, mut gaps) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Vec::new());
+    let mut steps = BTreeMap::<_, ClockSteps>::new();
     loop {
         let mut segments = next_segments(net, &view, &cursor, window).await;
         let is_last = segments.len() < SEGMENTS_PER_PAGE;
@@ -36,8 +37,10 @@ pub(crate) async fn logged_traffic(
             let Some((extent, counts)) = found else { continue };
             gaps.extend(cursor.cover(extent));
             gaps.extend(counts.is_none().then_some(Gap(extent.id.gateway, extent.from, extent.to)));
-            for ((hour, tenant), traffic) in counts.unwrap_or_default() {
-                if hour >= first {
+            let counts = counts.unwrap_or_default();
+            steps.entry(extent.id.gateway).or_default().note(extent, &counts);
+            for ((hour, tenant), traffic) in counts {
+                if hour >= first && tenant != STEP_AHEAD {
                     *tenants.entry(tenant).or_default().entry(hour).or_default() += traffic;
                 }
             }
@@ -50,7 +53,8 @@ pub(crate) async fn logged_traffic(
         let from = Hour::of(view.clocks.start_of_gap(from, to)).max(first);
         (from.0..=Hour::of(to).min(last).0).map(Hour)
     };
-    let gaps = BTreeSet::from_iter(gaps.into_iter().chain(cursor.finish()).flat_map(hours_of));
+    let mut gaps = BTreeSet::from_iter(gaps.into_iter().chain(cursor.finish()).flat_map(hours_of));
+    gaps.extend(steps.values().flat_map(|it| it.doubted_hours(first, last)));
     LoggedTraffic { tenants, gaps }
 }
 
