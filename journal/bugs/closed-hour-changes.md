@@ -13,3 +13,5 @@ Found by a model-run test of the promises.
 **Cost.** Two more listings and one more write for each closing. No leader takes promises from the holders first, so two that close one hour in the same moment, under a fault, could still both finish.
 
 **Test.** `test_an_hour_is_closed_only_with_figures_that_outlast_a_holder`.
+
+**The script changed.** `leads-closed_hour_changes.py` waited for the hour to be closed while two holders could not write, which it no longer is. Its copy waits until the third has a sheet. It demands `later == billed or not billed["closed"]`, and also `first_hour() == later` once that holder is back.

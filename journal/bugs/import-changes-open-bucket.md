@@ -11,3 +11,5 @@ Found by a model-run test of the promises.
 **Cost.** A bucket that `--open` has opened gets its lifecycle rules only with `--undelete --final`.
 
 **Test.** `test_every_setting_arrives_but_in_an_open_bucket_only_with_undelete`, `test_a_run_changes_no_tag_lock_or_setting_once_the_bucket_is_open` and `a_guarded_import_changes_nothing_once_its_bucket_is_open`.
+
+**Scripts that took a step which is refused.** `stress-far_date_fails_exposure_hash.py` and `s3-copy_refuses_imported_id_with_plus.py` write an imported version into an open bucket. Their copies add the header `x-amz-keyfall-import-undelete: true` to `origin`, and are otherwise the same.

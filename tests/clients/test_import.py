@@ -259,7 +259,7 @@ def test_verify_finds_bytes_that_differ_behind_the_same_etag(minio: Minio, tenan
     assert raw.send_signed(tenant, *forgery).code == "AccessDenied"
     assert raw.send_signed(with_importing_key(tenant), *forgery).status == 200
 
-    assert minio.run_import(tenant, source.option)[1] == []
+    assert minio.run_import(tenant, source.option, "--without=checksum")[1] == []
     _, problems = minio.run_import(tenant, source.option, "--verify")
     assert [it["problem"] for it in problems] == ["its bytes differ"]
 

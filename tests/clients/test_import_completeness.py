@@ -23,7 +23,7 @@ import raw
 import seaweedfs
 from cluster import MIB, Cluster, Tenant, eventually, refused, run
 from minio import KEYS, PASSWORD, USER, Minio, open_buckets
-from source_buckets import HELD, Source, contents, retained
+from source_buckets import HELD, Source, after, contents, retained
 
 
 @pytest.fixture(scope="module")
@@ -910,3 +910,80 @@ def test_versions_that_an_earlier_run_misplaced_are_named_and_can_come_again(
         s3.delete_object(Bucket=source.name, Key="a", VersionId=version)
     assert store.run_import(other, "--undelete", env=env)[1] == []
     source.assert_same_in(other)
+
+
+@pytest.mark.parametrize("status", [404, 200])
+def test_a_proxys_answer_does_not_pass_for_the_sources(
+    minio: Minio, tenant: Tenant, status: int
+) -> None:
+    source, asked = Source(minio, locked=False), Counter[str]()
+    versioning: Any = {"Status": "Enabled"}
+    source.s3.put_bucket_versioning(Bucket=source.name, VersioningConfiguration=versioning)
+    source.put("a")
+    source.put_parts("a", [5 * MIB, 7])
+    rule = expire_after(source, 9)
+
+    def has_no_route(request: BaseHTTPRequestHandler) -> bool:
+        """A 404 for the first of each request, or an empty page in place of the versioning."""
+        asked[request.path] += 1
+        is_hit = asked[request.path] == 1 and (status == 404 or "versioning" in request.path)
+        if is_hit:
+            request.wfile.write(f"HTTP/1.0 {status} No\r\n\r\n".encode())
+        return is_hit
+
+    with meddling(minio, has_no_route) as proxy:
+        counts, problems = proxy.run_import(tenant, source.option, "--final")
+
+    if status == 200:
+        assert "repeat the run" in str(problems)
+        assert counts["closed"] == [source.name]
+    else:
+        source.assert_same_in(tenant)
+        s3 = tenant.client()
+        assert s3.get_bucket_lifecycle_configuration(Bucket=source.name)["Rules"] == [rule]
+        assert s3.head_object(Bucket=source.name, Key="a", PartNumber=2)["ContentLength"] == 7
+
+
+@pytest.mark.parametrize(
+    ("algorithm", "kind"),
+    [("SHA256", "COMPOSITE"), ("CRC32", "COMPOSITE"), ("CRC32", "FULL_OBJECT")],
+)
+def test_an_object_in_parts_keeps_its_checksum_or_is_named(
+    tenant: Tenant, algorithm: str, kind: str
+) -> None:
+    (store, env), (new, earlier) = from_keyfall(tenant), [tenant.cluster.new_tenant() for _ in "12"]
+    source = Source(store, locked=False)
+    where: Any = {"Bucket": source.name, "Key": "a"}
+    upload = where | {"ChecksumAlgorithm": algorithm, "ChecksumType": kind}
+    target = f"/{source.name}/a?uploadId={source.s3.create_multipart_upload(**upload)['UploadId']}"
+    parts = ""
+    for number, size in enumerate([5 * MIB, 7], 1):
+        sent = raw.send_signed(tenant, "PUT", f"{target}&partNumber={number}", {}, bytes(size))
+        parts += (
+            f"<Part><PartNumber>{number}</PartNumber><ETag>{sent.headers['etag']}</ETag></Part>"
+        )
+    completion = f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode()
+    assert raw.send_signed(tenant, "POST", target, {}, completion).status == 200
+
+    assert store.run_import(new, "--verify", env=env)[1] == []
+    assert store.run_import(earlier, "--without=checksum", env=env)[1] == []
+
+    ours, theirs = (
+        it.head_object(**where, ChecksumMode="ENABLED") for it in (new.client(), source.s3)
+    )
+    for name in (f"Checksum{algorithm}", "ChecksumType"):
+        assert ours.get(name) == theirs.get(name, "none")
+    [line] = store.run_import(earlier, env=env)[1]
+    assert line["problem"].startswith("its checksum differs")
+
+
+def test_a_later_run_follows_a_change_to_compliance(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=True)
+    version = source.put("a", **retained("GOVERNANCE", 5000))
+    minio.run_import(tenant, source.option)
+    stronger: Any = {"Mode": "COMPLIANCE", "RetainUntilDate": after(9000)}
+    source.s3.put_object_retention(**version, Retention=stronger, BypassGovernanceRetention=True)
+
+    assert minio.run_import(tenant, source.option)[1] == []
+
+    assert tenant.client().get_object_retention(**version)["Retention"] == stronger

@@ -10,7 +10,8 @@ use crate::rows::most_row_bytes;
 use crate::{
     Amendment, Assembly, Attributes, Author, Body, BucketConfig, Changed, Clock, Commit, Condition,
     Etag, Expiring, Expiry, Layout, Lock, Object, ObjectChange, Origin, Part, Refusal, Reply,
-    RowsMut, Table, Upload, Version, Versioning, expiry, exposed, extents, history, uploads,
+    RetentionMode, RowsMut, Table, Upload, Version, Versioning, expiry, exposed, extents, history,
+    uploads,
 };
 
 pub(crate) struct Writer<'a> {
@@ -21,6 +22,8 @@ pub(crate) struct Writer<'a> {
     name: &'a ObjectName,
     at: Position,
     freed: Usage,
+    /// The author may turn a `GOVERNANCE` retention into `COMPLIANCE`, though it may bypass none.
+    may_harden: bool,
 }
 
 impl<'a> Writer<'a> {
@@ -31,11 +34,13 @@ impl<'a> Writer<'a> {
         bucket: &'a BucketConfig,
         name: &'a ObjectName,
     ) -> Self {
-        Self { rows, clock, surveyed, bucket, name, at: name.position(), freed: Usage::default() }
+        let (at, freed) = (name.position(), Usage::default());
+        Self { rows, clock, surveyed, bucket, name, at, freed, may_harden: false }
     }
 
     pub fn apply(mut self, mut change: ObjectChange) -> Reply {
         if let Some(author) = change.author_mut() {
+            self.may_harden = *author == Author::GuardedImport(());
             *author = author.admitted(self.bucket.is_importing)?;
         }
         if self.bucket.is_importing && !self.may_pass_import(&change) {
@@ -290,6 +295,13 @@ impl<'a> Writer<'a> {
             Amendment::Tags(new) => *tags = new,
             Amendment::LegalHold(on) => lock.legal_hold = Some(on),
             Amendment::Retention { retention, bypass_governance } => {
+                if let (Some(old), Some(new)) = (&mut lock.retention, retention)
+                    && self.may_harden
+                    && new.mode == RetentionMode::Compliance
+                    && new.until >= old.until
+                {
+                    old.mode = new.mode;
+                }
                 lock.retain(retention, self.clock, bypass_governance)?;
             }
         }

@@ -12,6 +12,10 @@ use crate::retry::Failure::{self, Source, Target};
 use crate::seen::Seen;
 use crate::{Import, settings};
 
+/// Settings, each with the element that shows it to be on.
+const VERSIONING: (&str, &str) = ("versioning", "Status");
+const LOCKING: (&str, &str) = ("object-lock", "ObjectLockEnabled");
+
 pub(crate) struct Bucket {
     pub import: Arc<Import>,
     pub name: String,
@@ -43,10 +47,11 @@ impl Side<'_> {
         Request::new(method, self.bucket, &version.key).version(id)
     }
 
-    /// The answer to a HEAD has no error code, so a GET finds out whether the keys have expired.
+    /// The answer to a HEAD has no error code, so a GET finds out whether the keys have expired, or
+    /// whether it was a proxy that found nothing.
     pub async fn head(self, request: impl Fn(Method) -> Request) -> Result<Response, Error> {
         match self.store.send(request(Method::HEAD)).await {
-            Err(error) if error.status() == Some(400) && error.code().is_empty() => {
+            Err(error) if matches!(error.status(), Some(400 | 404)) && error.code().is_empty() => {
                 let again = self.store.download(request(Method::GET)).await;
                 let Err(cause) = again else { return self.store.send(request(Method::HEAD)).await };
                 Err(cause)
@@ -74,10 +79,8 @@ impl Bucket {
     /// Creates it, with the source's versioning and Object Lock. What Keyfall has set already stays,
     /// and so does an open bucket.
     pub async fn prepare(import: Arc<Import>, target: Client, name: &str) -> Result<Self, Failure> {
-        let (versioning, locking) =
-            (("versioning", "Status"), ("object-lock", "ObjectLockEnabled"));
-        let status = setting_with(&import.source, name, versioning).await.map_err(Source)?;
-        let locks = setting_with(&import.source, name, locking).await.map_err(Source)?;
+        let status = setting_with(&import.source, name, VERSIONING).await.map_err(Source)?;
+        let locks = setting_with(&import.source, name, LOCKING).await.map_err(Source)?;
         let (is_versioned, has_locks) = (status.is_some(), locks.is_some());
         // What else the source has beside the status is named when the settings are compared.
         let status = status.map(|(status, _)| {
@@ -85,7 +88,7 @@ impl Bucket {
             format!("<VersioningConfiguration>{status}</VersioningConfiguration>").into()
         });
         let gate = Gate::begin(&target, name, import.options.undeletes).await?;
-        for (kind, wanted) in [(versioning, status), (locking, locks.map(|(_, it)| it.body.into()))]
+        for (kind, wanted) in [(VERSIONING, status), (LOCKING, locks.map(|(_, it)| it.body.into()))]
         {
             if let Some(wanted) = wanted.filter(|_| gate.check().is_ok())
                 && setting_with(&target, name, kind).await.map_err(Target)?.is_none()
@@ -106,6 +109,23 @@ impl Bucket {
             has_locks,
             has_problems,
         })
+    }
+
+    /// The whole run has gone by these two settings.
+    pub async fn check_source_is_as_before(&self) -> Result<(), Failure> {
+        for (kind, was_on) in [(VERSIONING, self.is_versioned), (LOCKING, self.has_locks)] {
+            if !was_on
+                && setting_with(&self.import.source, &self.name, kind)
+                    .await
+                    .map_err(Source)?
+                    .is_some()
+            {
+                let why =
+                    format!("the source's {} was off as this run began; repeat the run", kind.0);
+                return Err(Failure::not_carried(why));
+            }
+        }
+        Ok(())
     }
 
     pub fn source(&self) -> Side<'_> {

@@ -11,6 +11,7 @@ use keyfall_s3_client::{Client, Download, Entry, Error, Method, Request, Respons
 use md5::{Digest, Md5};
 
 use crate::bucket::Bucket;
+use crate::checksum::{self, CHECKSUM, Checksum};
 use crate::description::{Description, text};
 use crate::history::{etag_of, id_of};
 use crate::listing::Store;
@@ -21,13 +22,6 @@ const LEAST_BYTES_PER_S: u64 = 32 << 10;
 const LONGEST_STALL: Duration = Duration::from_secs(30);
 /// For `--without`.
 pub(crate) const ETAG_CHECK: &str = "etag-check";
-const CHECKSUMS: [&str; 5] = [
-    "x-amz-checksum-crc32",
-    "x-amz-checksum-crc32c",
-    "x-amz-checksum-crc64nvme",
-    "x-amz-checksum-sha1",
-    "x-amz-checksum-sha256",
-];
 
 pub(crate) struct Append<'a> {
     pub bucket: &'a Bucket,
@@ -133,20 +127,17 @@ impl Append<'_> {
 
     async fn whole(&self) -> Result<Description, Failure> {
         let (_permit, size) = (self.bucket.import.transfers.acquire().await, self.version.size);
-        let download = self
-            .download(self.to_source(Method::GET).header("x-amz-checksum-mode", "ENABLED"), size)
-            .await?;
-        let description = self.describe(&download.headers).await?;
+        let download = self.download(checksum::ask_for(self.to_source(Method::GET)), size).await?;
+        let mut description = self.describe(&download.headers).await?;
+        description.drop_checksum_unless(|it| !it.is_composite);
         let mut put = self.with_origin(description.add_to(self.to_key(Method::PUT)))?;
         if let Ok(md5) = hex::decode(etag_of(self.version))
             && self.checks_etag(&download.headers)
         {
             put = put.header("content-md5", BASE64_STANDARD.encode(md5));
         }
-        let mut checksums =
-            CHECKSUMS.into_iter().filter_map(|name| Some((name, text(&download.headers, name)?)));
-        if let Some((name, value)) = checksums.find(|(_, value)| !value.contains('-')) {
-            put = put.header(name, value);
+        if let Some(checksum) = &description.checksum {
+            put = checksum.claim(put);
         }
         let checks_etag = self.checks_etag(&download.headers);
         match relay(download, size, self.target, put).await {
@@ -156,17 +147,19 @@ impl Append<'_> {
     }
 
     async fn in_parts(&self) -> Result<Description, Failure> {
-        let head =
-            self.bucket.source().head(|method| self.to_source(method)).await.map_err(Source)?;
+        let request = |method| checksum::ask_for(self.to_source(method));
+        let head = self.bucket.source().head(request).await.map_err(Source)?;
         self.check_unchanged(&head.headers)?;
-        let description = self.describe(&head.headers).await?;
+        let mut description = self.describe(&head.headers).await?;
         let original = parts::read(self.bucket, Store::Source, self.version).await?;
         let count = parts::count_in_etag(self.version).map(usize::from);
         let checks_etag = original.as_ref().is_some_and(|it| Some(it.len()) == count)
             && self.checks_etag(&head.headers);
+        description.drop_checksum_unless(|it| original.is_some() || it.fits_any_parts());
         let parts = original.unwrap_or_else(|| parts::even(self.version.size));
         let upload = self.start_upload(&description).await?;
-        let outcome = self.finish_upload(&upload, parts, checks_etag).await;
+        let outcome =
+            self.finish_upload(&upload, parts, checks_etag, description.checksum.as_ref()).await;
         if outcome.is_err() {
             // If this fails too, the next run or the bucket's opening aborts it.
             _ = self.target.send(upload.request(Method::DELETE)).await;
@@ -176,6 +169,7 @@ impl Append<'_> {
 
     async fn start_upload(&self, description: &Description) -> Result<Upload, Failure> {
         let start = description.add_to(self.to_key(Method::POST)).query("uploads", "");
+        let start = description.checksum.iter().fold(start, |start, it| it.announce(start));
         let ids = self.target.send(start).await.and_then(|it| it.texts("UploadId"));
         let (bucket, key) = (self.bucket.name.clone(), self.version.key.clone());
         Ok(Upload { bucket, key, id: ids.map_err(Target)?.concat() })
@@ -186,6 +180,7 @@ impl Append<'_> {
         upload: &Upload,
         parts: Parts,
         checks_etag: bool,
+        checksum: Option<&Checksum>,
     ) -> Result<(), Failure> {
         let copies = stream::iter(parts.into_iter().zip(1..)).map(|(bytes, number)| {
             let copy = move |target| self.copy_part(target, upload.part(number), bytes.clone());
@@ -198,7 +193,14 @@ impl Append<'_> {
         }
         let etags = &etags;
         let complete = |target: Client| async move {
-            target.send(self.with_origin(upload.completion(etags))?).await.map(drop).map_err(Target)
+            let completion =
+                checksum.iter().fold(upload.completion(etags), |all, it| it.claim(all));
+            match target.send(self.with_origin(completion)?).await {
+                Err(error) if error.code() == "BadDigest" => Err(Failure::not_carried(format!(
+                    "its parts do not match its checksum. To copy it all the same, give `--without {CHECKSUM}`"
+                ))),
+                answer => answer.map(drop).map_err(Target),
+            }
         };
         self.bucket.import.patiently(complete).await
     }

@@ -15,6 +15,7 @@ use crate::gate::Gate;
 use crate::history::id_of;
 use crate::listing::{self, Store};
 use crate::retry::Failure::{self, Source, Target};
+use crate::retry::is_bare_404;
 use crate::{Import, current, key};
 
 pub(crate) const ONLY_IN_KEYFALL: &str =
@@ -153,6 +154,7 @@ fn unlisted_or_gone(is_served: bool) -> Result<(), Failure> {
 async fn is_served(source: &Client, get: Request) -> Result<bool, Failure> {
     let Err(error) = source.download(get).await else { return Ok(true) };
     match (error.status(), error.code()) {
+        _ if is_bare_404(&error) => Err(Source(error)),
         // The second is for an id that the source could never have given.
         (Some(404), _) | (Some(400), "InvalidArgument") => Ok(false),
         // It is a delete marker.

@@ -10,6 +10,7 @@ use crate::description::text;
 use crate::history::{etag_of, id_of};
 use crate::listing::{self, has_no_place};
 use crate::retry::Failure::{self, Source};
+use crate::retry::is_bare_404;
 
 const OTHER_IS_CURRENT: &str = "it is the source's latest version, but a plain read there does not get it, \
                                 so the stores differ; write or delete the key once more in the source";
@@ -75,7 +76,9 @@ pub(crate) async fn head(
     let ask = |_| async move {
         let request = |method| Request::new(method, &bucket.name, key).version(id);
         match bucket.source().head(request).await {
-            Err(error) if matches!(error.status(), Some(404 | 405)) => Ok(None),
+            Err(error) if matches!(error.status(), Some(404 | 405)) && !is_bare_404(&error) => {
+                Ok(None)
+            }
             answer => answer.map(Some).map_err(Source),
         }
     };

@@ -10,6 +10,7 @@ use keyfall_s3_client::{Entry, Error, Method, Request, Response};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::bucket::Side;
+use crate::checksum::{self, CHECKSUM, Checksum};
 use crate::history::etag_of;
 
 const HOLD: &str = "x-amz-object-lock-legal-hold";
@@ -40,6 +41,7 @@ pub(crate) struct Description {
     /// The store says outright that there is no hold, as Keyfall does once a client has lifted one.
     pub is_hold_off: bool,
     pub retention: Option<Retention>,
+    pub checksum: Option<Checksum>,
     pub not_carried: Option<&'static str>,
 }
 
@@ -56,7 +58,7 @@ pub(crate) fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
 
 impl Description {
     pub async fn read(side: Side<'_>, version: &Entry) -> Result<Self, Error> {
-        let head = side.head(|method| side.request(method, version)).await?;
+        let head = side.head(|method| checksum::ask_for(side.request(method, version))).await?;
         Self::of_answer(side, version, &head.headers).await
     }
 
@@ -78,12 +80,20 @@ impl Description {
             is_hold_off: hold.as_deref() == Some("OFF"),
             is_held: hold.is_some_and(|hold| hold.eq_ignore_ascii_case("ON")),
             retention: retention(mode.as_deref(), until.as_deref())?,
+            checksum: Checksum::of_answer(headers).filter(|_| !side.does_without(CHECKSUM)),
             not_carried: NOT_CARRIED
                 .into_iter()
                 .filter(|(name, _)| !side.does_without(name))
                 .find(|(_, header)| text(headers, header).is_some_and(|it| it != "OFF"))
                 .map(|(name, _)| name),
         })
+    }
+
+    /// For one that the copy cannot have. The comparison after the copy then names it.
+    pub fn drop_checksum_unless(&mut self, can_be_kept: impl FnOnce(&Checksum) -> bool) {
+        if self.checksum.take_if(|it| !can_be_kept(it)).is_some() {
+            self.not_carried.get_or_insert(CHECKSUM);
+        }
     }
 
     /// For the request that makes the version, so that it is never there without its locks.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::Bucket;
+use crate::checksum::CHECKSUM;
 use crate::copy::Append;
 use crate::cross_check::ONLY_IN_KEYFALL;
 use crate::description::{Description, OBJECT_TAGGING, Retention};
@@ -191,6 +192,11 @@ impl Key {
             } else if self.has_other_parts(version).await? {
                 let why =
                     format!("its parts differ; {COPY_AGAIN}, or give `--without {}`", parts::PARTS);
+                return self.condemn(version, why).await;
+            } else if wanted.checksum.as_ref().is_some_and(|it| !it.is_same(held.checksum.as_ref()))
+            {
+                let why =
+                    format!("its checksum differs; {COPY_AGAIN}, or give `--without {CHECKSUM}`");
                 return self.condemn(version, why).await;
             } else if let Some(lost) = wanted.not_carried {
                 return Err(Failure::not_carried(format!(

@@ -4,6 +4,7 @@
 //! Keyfall lacks, oldest first, so a run that follows a kill or comes later does only what is left.
 
 mod bucket;
+mod checksum;
 mod copy;
 mod cross_check;
 mod current;
@@ -45,6 +46,7 @@ pub fn dispensable() -> impl Iterator<Item = &'static str> {
         description::OBJECT_TAGGING,
         copy::ETAG_CHECK,
         parts::PARTS,
+        checksum::CHECKSUM,
     ])
 }
 
@@ -169,6 +171,7 @@ impl Import {
         let keys = listing::keys(&bucket, Store::Source, "");
         keys.try_for_each_concurrent(self.options.parallel, import_key).await?;
         cross_check::versions(&bucket).await?;
+        bucket.note(None, self.patiently(|_| bucket.check_source_is_as_before()).await)?;
         settings::carry_rest(&bucket).await?;
         if self.options.is_final && bucket.gate.check().is_ok() && !bucket.has_problems() {
             let opened = self.patiently(|target| opening::open(target, name)).await;

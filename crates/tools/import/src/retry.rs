@@ -34,6 +34,11 @@ pub(crate) enum Failure {
     GivenUp(Box<Self>),
 }
 
+/// A proxy says so while it has no route. A store names what it lacks, except in the answer to a HEAD.
+pub(crate) fn is_bare_404(error: &Error) -> bool {
+    error.status() == Some(404) && error.code().is_empty()
+}
+
 impl Failure {
     pub fn not_carried(why: impl Into<String>) -> Self {
         Self::NotCarried(why.into())
@@ -55,7 +60,9 @@ impl Failure {
         };
         match self {
             // The profile may have other keys, or be about to get them.
-            Self::Source(error) => is_passing(error) || self.has_expired_keys(),
+            Self::Source(error) => {
+                is_passing(error) || is_bare_404(error) || self.has_expired_keys()
+            }
             Self::Target(error) => {
                 is_passing(error) || matches!(error.code(), "OperationAborted" | "IncompleteBody")
             }

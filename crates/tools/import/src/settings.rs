@@ -6,6 +6,7 @@ use keyfall_s3_client::{Client, Element, Error, Method, Request, Response};
 use crate::bucket::Bucket;
 use crate::gate::Gate;
 use crate::retry::Failure::{self, Source, Target};
+use crate::retry::is_bare_404;
 
 /// Lifecycle rules go last, since they wait until the bucket has no other problem.
 const CARRIED: [&str; 5] = ["versioning", "object-lock", "tagging", "cors", "lifecycle"];
@@ -41,7 +42,8 @@ pub(crate) async fn get(
     match store.send(request(Method::GET, bucket, name)).await {
         Err(error)
             if matches!(error.status(), Some(404 | 405 | 501))
-                && error.code() != "NoSuchBucket" =>
+                && error.code() != "NoSuchBucket"
+                && !is_bare_404(&error) =>
         {
             Ok(None)
         }

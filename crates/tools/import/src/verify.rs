@@ -4,6 +4,7 @@ use keyfall_s3_client::{Client, Entry, Error, Method};
 use parking_lot::Mutex;
 
 use crate::bucket::{Bucket, Side};
+use crate::checksum;
 use crate::copy::for_download;
 use crate::description::{Description, text};
 use crate::listing::Store;
@@ -43,9 +44,10 @@ async fn read_rest(
     reading: &Mutex<Reading>,
 ) -> Result<Description, Error> {
     let (mut get, start) = (side.request(Method::GET, version), reading.lock().hasher.count());
-    if (1..version.size).contains(&start) {
-        get = get.header("range", format!("bytes={start}-"));
-    }
+    get = match (1..version.size).contains(&start) {
+        true => get.header("range", format!("bytes={start}-")),
+        false => checksum::ask_for(get),
+    };
     let mut download = for_download(side.store, version.size).download(get).await?;
     let etag = text(&download.headers, "etag").map(str::to_owned);
     if download.status != 206 {

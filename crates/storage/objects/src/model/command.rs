@@ -273,7 +273,8 @@ pub enum Author {
     Undeleter,
     /// A lifecycle rule, which judges one version and not its key.
     Rule,
-    /// An [`Self::Import`] that may change only a bucket that is importing.
+    /// An [`Self::Import`] that may change only a bucket that is importing. There it may also raise a
+    /// retention to `COMPLIANCE`.
     #[serde(with = "keyfall_types::only_v8")]
     GuardedImport(()),
 }

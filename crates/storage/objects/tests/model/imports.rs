@@ -621,3 +621,21 @@ fn an_imported_object_has_the_parts_that_it_is_stored_in_unless_its_etag_names_n
         assert_eq!(found.selected.map(|it| (it.bytes, it.parts)), Some(expected));
     }
 }
+
+#[test]
+fn an_import_raises_a_retention_to_compliance_but_never_shortens_or_lowers_it() {
+    use RetentionMode::{Compliance, Governance};
+    let mut ranges = Ranges::importing(true);
+    ranges.change_bucket(HomeChange::SetObjectLock(None)).unwrap();
+    ranges.import_as(Author::Import, FIRST, 1000).unwrap();
+    let mut retain = |author, mode, until| {
+        let retention = Some(Retention { mode, until: Timestamp(until), steady_until: None });
+        ranges
+            .amend_as(author, Amendment::Retention { retention, bypass_governance: false })
+            .is_ok()
+    };
+    let guarded = Author::GuardedImport(());
+    assert!(retain(guarded, Governance, 9000));
+    assert!(!retain(guarded, Compliance, 8000) && !retain(Author::Import, Compliance, 9000));
+    assert!(retain(guarded, Compliance, 9000) && !retain(guarded, Governance, 9999));
+}
