@@ -107,8 +107,8 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             )?;
             change(name, action, args.wait, session).await?;
             eprintln!(
-                "If its machine may be in the wrong hands, replace the CA, beginning with `keyfall pki \
-                 new-ca`. Until then its identity stays valid."
+                "If its machine may be in the wrong hands, run `keyfall incident open`, which has you replace \
+                 the CAs, with `keyfall pki new-ca`. Until then its identity and any S3 certificate stay valid."
             );
             Ok(())
         }

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use keyfall_admin::bodies::PkiStep;
 use keyfall_net::pki::{Authority, IDENTITY_LIFE, Trust};
-use keyfall_proto::operator::{NodeInfo, NodeState};
+use keyfall_proto::operator::{IncidentReport, NodeInfo, NodeState};
 use keyfall_proto::view::NodeKind;
 use keyfall_types::Timestamp;
 use serde::Serialize;
@@ -68,7 +68,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let (cluster, done) = match command {
         Command::Status(at) => return status(&ClusterDir::open(&at.dir)?, out).await,
         Command::Attest(args) => return attestation::run(&args, session).await,
-        Command::NewS3Ca(at) => return new_s3_ca(&at, out),
+        Command::NewS3Ca(at) => return new_s3_ca(&at, session).await,
         Command::NewCa(at) => {
             (new_ca(&at)?, "Made a new CA. Once every node has it: keyfall pki renew")
         }
@@ -135,14 +135,16 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
     refresh_all(cluster, None)
 }
 
-fn new_s3_ca(at: &DirArg, out: Output) -> Result<()> {
+async fn new_s3_ca(at: &DirArg, session: &Session) -> Result<()> {
     let cluster = ClusterDir::open_to_change(&at.dir)?;
     ensure!(
         cluster.has_s3_authority()?,
         "this cluster has no CA for S3, so replacing the nodes' CA replaces its S3 certificates too"
     );
+    let incidents = list_incidents(&cluster, session).await;
     cluster.make_s3_authority()?;
-    out.report(&serde_json::json!({ "ca": cluster.path().join("s3-ca.pem") }), || {
+    cluster.note_new_s3_ca(&incidents)?;
+    session.out.report(&serde_json::json!({ "ca": cluster.path().join("s3-ca.pem") }), || {
         "Made a new s3-ca.pem. Have S3 clients trust it beside the old one, and then run `keyfall pki \
          renew`. Once every node has its files, have them drop the old one. After a leak, first run \
          `keyfall pki new-ca` unless you have just done so, since ca.pem vouches for the old one."
@@ -153,15 +155,12 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     let cluster = ClusterDir::open_to_change(&step.at.dir)?;
     let authority = cluster.newest_authority()?;
     let voters = count_voters(&cluster, session).await;
-    // If control does not answer, the folder's own list of stolen nodes must do.
-    if voters.is_ok()
-        && let Ok((api, _)) = cluster.api(session).await
-        && let Ok(incidents) = incident::list(&api).await
-    {
-        cluster.note_stolen_nodes(&incidents)?;
-    }
+    let incidents =
+        if voters.is_ok() { list_incidents(&cluster, session).await } else { Vec::new() };
+    cluster.note_stolen_nodes(&incidents)?;
     let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
     if replacing {
+        cluster.refuse_stolen_s3_certificate(&incidents)?;
         require(
             &cluster,
             step,
@@ -182,6 +181,12 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
         ),
     }
     refresh_all(cluster, Some(&authority))
+}
+
+/// Empty if control does not answer. The folder's own list of stolen nodes must then do.
+async fn list_incidents(cluster: &ClusterDir, session: &Session) -> Vec<IncidentReport> {
+    let Ok((api, _)) = cluster.api(session).await else { return Vec::new() };
+    incident::list(&api).await.unwrap_or_default()
 }
 
 async fn list_nodes(cluster: &ClusterDir, session: &Session) -> Result<Vec<NodeInfo>> {

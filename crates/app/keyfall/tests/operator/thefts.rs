@@ -159,6 +159,9 @@ fn a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed() {
         cluster.run(&format!("pki {step} --dir ."));
         assert_says(token(), 1, &["reported as stolen"]);
     }
+    let too_early = cluster.try_run("pki renew --skip-down --dir .");
+    assert_says(too_early, 3, &["stolen S3 certificate of storage-4"]);
+    cluster.run("pki new-s3-ca --dir .");
     replace_ca(&cluster);
     await_done(&cluster, "ca");
     cluster.run("incident waive data-keys s3-ca access-keys sealing-keys --reason Drill --yes");
