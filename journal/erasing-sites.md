@@ -73,13 +73,13 @@ This is the list that the rule was checked against. Paths are short for those un
 | `store/claim.rs` `unlink_if_empty` | A segment file | It is claimed, is not unread, and the index points at nothing in it. Every record that left it was dropped for a reason below |
 | `store/inventory.rs` `swap` | The source record of a rewrite | The new record was opened again, and its file and name are synced. The index still pointed at the source |
 | `store/inventory.rs` `install`, from `append.rs` | An earlier record of the chunk | The new one is synced. Repair admits only the digest that it asked for, and not over a sound copy |
-| `store/reload.rs` `decide` | One of two records of a chunk | Both segments were just read with no unknown block. The loser is unsound, or the winner is sound |
+| `store/reload.rs` `decide` | One of two records of a chunk | Both segments were just read with no unknown block. The loser is unsound, or the winner is sound. If the loser is another seat's shard, [repair has asked for it](bugs/old-shard-is-replaced-unasked.md) |
 | `store/load.rs` `erase_destroyed` | Segments under a destroyed version | Control destroyed it on both proofs, and has that fingerprint on record. A name of format 1 has none, and goes by number |
 | `store/load.rs` `load_segment` | The listing of a record whose head is damaged, or on a block that the drive calls lost | Its wrapped key went with the head. Any other read error keeps the segment unread |
 | `store/append.rs` `add_footer` | Bytes past the last synced record | Zeroes, or a batch that failed and was not acknowledged |
 | `store/serve.rs` `DropCopies`; `repair/compare.rs` `discard` | Copies | Their range has condemned them (rule 7). `discard` spares a copy with another digest |
 | `repair/mend.rs` `mend_for_survey` | A copy with another digest than the catalog's | It is forged |
-| `repair/groups.rs` `hand_over` | A former member's copies | Most witnesses list each with that digest after the offer. A damaged one goes once a witness has just read its own. An evicted node needs only the offer, as a survey preceded its eviction, unless [the copy may be the last](bugs/evicted-disk-erases-last-copies.md) |
+| `repair/groups.rs` `hand_over` | A former member's copies | Most witnesses list each with that digest after the offer. One whose bytes were just read and are wrong goes once `needed` witnesses have read theirs. An evicted node needs only the offer, as a survey preceded its eviction, unless [the copy may be the last](bugs/evicted-disk-erases-last-copies.md) |
 | `repair/damage.rs` `give_up_ownerless` | A copy with no head | It was read and has lost its wrapped key, and both other members are witnesses with no unread segment and no copy that could be opened |
 | `store/discard.rs` `erase_all` | Every segment, unread ones too | The node is evicted, which needs the survey, and has handed over what it could read. No unread segment may hold a last copy |
 | `store/discard.rs` `erase_dead` | Segments with no live copy | As `unlink_if_empty` |

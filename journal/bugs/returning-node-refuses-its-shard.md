@@ -19,4 +19,4 @@ Nothing was lost. The node kept its old shard, and the move's source kept the ne
 
 **Test.** `rule_10_a_move_gives_a_returning_node_its_new_shard_while_its_old_seat_is_down` failed P1 before the fix.
 
-A move still ends so if [too few witnesses confirm their shards](unconfirmed-shards-end-a-move.md).
+A move also ended so if [too few witnesses confirmed their shards](unconfirmed-shards-end-a-move.md).

@@ -1,11 +1,13 @@
-# A move ends without a shard if too few witnesses confirm theirs
+# A move ended without a shard if too few witnesses confirmed theirs
 
-**Open.** It was found by reading the code, beside [a related bug](returning-node-refuses-its-shard.md). No seed has shown it.
+**Found by** reading the code, beside [a related bug](returning-node-refuses-its-shard.md). No seed has shown it.
 
-**How it shows.** A move's target still has another seat's shard of a chunk. The members answer its comparisons, but most of them fail each of its requests to confirm their own shards. The target keeps the old shard, and the move ends in doubt. P1 does not list that case.
+**How it showed.** A move's target still had another seat's shard of a chunk. The members answered its comparisons, but most of them failed each of its requests to confirm their own shards. The target kept the old shard, and the move ended in doubt. P1 does not list that case. Nothing was lost, since the move's source kept its shard.
 
-Nothing is lost. The move's source keeps its shard until the members are safe, and the target takes it once they confirm.
+**Cause.** `not_displaceable` took a failed call for a missing shard, and a fill took the refusal as final.
 
-**Cause.** `not_displaceable` takes a failed call for a missing shard, and a fill takes the refusal as final. The fill should try again, with a limit, since a move keeps its group closed.
+**Fix.** If the witnesses that did not answer could change the verdict, the chunk awaits one of them, and the fill tries again. A limit of 10 s would only have put the bug off. So the fill passes over that witness only if it has failed as a source for that long too, which is a case that P1 names.
 
-**Expected failure.** `a_move_to_a_returning_node_outlasts_witnesses_that_cannot_confirm_for_now`.
+**Cost.** The group stays closed meanwhile. Control ends such a move as it ends any other that keeps failing.
+
+**Test.** `a_move_to_a_returning_node_outlasts_witnesses_that_cannot_confirm_for_now`.

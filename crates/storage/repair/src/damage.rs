@@ -5,18 +5,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::Group;
-use keyfall_types::{ChunkId, GroupId};
+use keyfall_types::{ChunkId, GroupId, NodeId};
 use tokio::time::Instant;
 
-use crate::duty::{Condition, may_give_up};
+use crate::duty::{Condition, Own, may_drop, may_give_up};
 use crate::wire::InspectCopies;
 use crate::{Repair, SLOW_CALL};
 
 const CHUNKS_PER_INSPECTION: usize = 256;
 
-fn is_readable(group: &Group, answers: &[Vec<Condition>], at: usize) -> bool {
-    let sound = answers.iter().filter(|answer| answer.get(at) == Some(&Condition::Sound));
-    sound.count() >= group.code().needed()
+/// The answers of the other witnesses, by node.
+type Answers = BTreeMap<NodeId, Vec<Condition>>;
+
+/// Those that have just read the chunk that was asked for `at` that place.
+fn readers(answers: &Answers, at: usize) -> BTreeSet<NodeId> {
+    let sound = answers.iter().filter(|(_, answer)| answer.get(at) == Some(&Condition::Sound));
+    sound.map(|(node, _)| *node).collect()
 }
 
 impl Repair {
@@ -44,27 +48,33 @@ impl Repair {
     }
 
     /// From each other witness that answers, the condition of each chunk.
-    async fn inspect(&self, id: GroupId, group: &Group, chunks: &[ChunkId]) -> Vec<Vec<Condition>> {
+    async fn inspect(&self, id: GroupId, group: &Group, chunks: &[ChunkId]) -> Answers {
         let ask = async |peer| {
             let inspect = InspectCopies { group: id, chunks: chunks.to_vec() };
-            self.net.call(peer, inspect, SLOW_CALL).await.ok()
+            Some((peer, self.net.call(peer, inspect, SLOW_CALL).await.ok()?))
         };
         let answers = join_all(self.peers_among(group.witnesses()).into_iter().map(ask)).await;
         answers.into_iter().flatten().collect()
     }
 
-    /// Those that the witnesses cannot give back just now.
+    /// A copy is marked as damaged after a failed read too, so only a new read shows that it is ruined.
+    pub(crate) async fn is_ruined(&self, id: GroupId, chunk: ChunkId) -> bool {
+        self.store.entry(id, chunk).is_some_and(|entry| entry.is_damaged())
+            && self.store.is_ruined(id, chunk).await == Ok(true)
+    }
+
+    /// Of copies that are ruined here, those that the witnesses cannot give back just now.
     pub(crate) async fn unreadable_on_witnesses(
         &self,
         id: GroupId,
         group: &Group,
-        chunks: Vec<ChunkId>,
+        ruined: Vec<ChunkId>,
     ) -> BTreeSet<ChunkId> {
-        let mut unheld = BTreeSet::new();
-        for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
+        let (me, mut unheld) = (self.net.me(), BTreeSet::new());
+        for batch in ruined.chunks(CHUNKS_PER_INSPECTION) {
             let answers = self.inspect(id, group, batch).await;
-            let short = (0..batch.len()).filter(|at| !is_readable(group, &answers, *at));
-            unheld.extend(short.map(|at| batch[at]));
+            let stays = |at: &usize| !may_drop(me, group, Own::Ruined, &readers(&answers, *at));
+            unheld.extend((0..batch.len()).filter(stays).map(|at| batch[at]));
         }
         unheld
     }
@@ -77,8 +87,8 @@ impl Repair {
         for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
             let answers = self.inspect(id, group, batch).await;
             let is_lost = |at: &usize| {
-                answers.iter().filter_map(|answer| answer.get(*at)).count() == others
-                    && !is_readable(group, &answers, *at)
+                answers.values().filter_map(|answer| answer.get(*at)).count() == others
+                    && readers(&answers, *at).len() < group.code().needed()
             };
             lost.extend((0..batch.len()).filter(is_lost).map(|at| batch[at]));
         }
@@ -88,7 +98,8 @@ impl Repair {
     async fn is_beyond_hope(&self, id: GroupId, chunk: ChunkId) -> bool {
         let view = self.member.view();
         let Some(group) = view.groups.get(&id) else { return false };
-        let others = self.inspect(id, group, &[chunk]).await.concat();
+        let others =
+            Vec::from_iter(self.inspect(id, group, &[chunk]).await.into_values().flatten());
         let mine = self.condition(id, chunk).await;
         others.len() == group.nodes().filter(|node| *node != self.net.me()).count()
             && may_give_up(mine, &others)

@@ -104,6 +104,12 @@ impl Sources {
         let are_all_that_is_left = step.is_some_and(|it| view.may_replace_in_doubt(group, it.from));
         Self { asked, are_all_that_is_left, ..Self::default() }
     }
+
+    /// Whether the fill goes on while a chunk waits for this witness to confirm its shard (P1). Only
+    /// one that has long failed as a source too is passed over.
+    pub fn awaits_confirmation_by(&self, witness: NodeId) -> bool {
+        !self.is_overdue || self.copied.contains(&witness)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,9 +190,43 @@ pub fn may_give_up(mine: Condition, others: &[Condition]) -> bool {
         && others.iter().all(|other| matches!(other, Condition::Absent | Condition::Headless))
 }
 
-/// Whether a former member may drop copies that `takers` have confirmed they hold too.
-pub fn may_drop(group: &Group, takers: &BTreeSet<NodeId>) -> bool {
-    group.witnesses().filter(|node| takers.contains(node)).count() >= group.code().safe()
+/// What a node knows of the record that it would give up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Own {
+    /// Its bytes may be right. That includes a record which the disk does not give just now.
+    Intact,
+    /// Its bytes were read just now, and are wrong.
+    Ruined,
+    /// The shard of a seat that the node once had, which would give way to that of its present one.
+    /// `None` stands for whichever shard an unread segment may hold.
+    OldShard(Option<ShardId>),
+}
+
+/// Whether a node may give up its record of a live chunk, given the `holders` of their seats' shards.
+///
+/// No node's own act takes a chunk below `safe` intact copies, or lower than it is (rule 10).
+pub fn may_drop(me: NodeId, group: &Group, own: Own, holders: &BTreeSet<NodeId>) -> bool {
+    let holds = |node: &NodeId| holders.contains(node);
+    match own {
+        // It adds nothing to the chunk, but is the last trace of one that is lost.
+        Own::Ruined => group.witnesses().filter(holds).count() >= group.code().needed(),
+        // A member's deputy must have it too, and the chunk stays safe without that one.
+        Own::Intact if group.has_member(me) => {
+            group.deputy_for(me).is_some_and(|deputy| holds(&deputy.node))
+                && are_enough_holders(group, &vouchers(me, group).filter(holds).collect())
+        }
+        Own::Intact => are_enough_holders(group, holders),
+        Own::OldShard(old) => {
+            let fellows = fellow_witnesses(me, group).filter(holds);
+            let elsewhere = fellows.filter_map(|node| group.shard_of(node)).collect();
+            group.shard_of(me).is_some_and(|new| may_displace(old, new, &elsewhere))
+        }
+    }
+}
+
+/// Whether a chunk that `nodes` hold is safe.
+pub fn are_enough_holders(group: &Group, nodes: &BTreeSet<NodeId>) -> bool {
+    group.witnesses().filter(|node| nodes.contains(node)).count() >= group.code().safe()
 }
 
 /// The witnesses that stay once this node has its seat, on whose shards it may count.
@@ -198,11 +238,10 @@ pub fn fellow_witnesses(me: NodeId, group: &Group) -> impl Iterator<Item = NodeI
     group.witnesses().filter(move |node| *node != me && Some(*node) != replaced)
 }
 
-/// Whether a node may give up `old`, the shard of a seat that it once had, for `new`. The witnesses
-/// have those in `elsewhere`. As with any drop, the chunk must stay safe, or else be no worse off.
-pub fn may_displace(old: ShardId, new: ShardId, elsewhere: &BTreeSet<ShardId>) -> bool {
-    let [before, after] =
-        [old, new].map(|it| elsewhere.len() + usize::from(!elsewhere.contains(&it)));
+/// The witnesses have the shards in `elsewhere`. The chunk must stay safe, or else be no worse off.
+fn may_displace(old: Option<ShardId>, new: ShardId, elsewhere: &BTreeSet<ShardId>) -> bool {
+    let adds = |shard: Option<ShardId>| shard.is_none_or(|it| !elsewhere.contains(&it));
+    let [before, after] = [old, Some(new)].map(|it| elsewhere.len() + usize::from(adds(it)));
     after >= before.clamp(new.code().needed(), new.code().safe())
 }
 
@@ -211,13 +250,6 @@ pub fn may_displace(old: ShardId, new: ShardId, elsewhere: &BTreeSet<ShardId>) -
 pub fn vouchers(me: NodeId, group: &Group) -> impl Iterator<Item = NodeId> {
     let witnesses = group.witnesses().filter(|node| group.deputy_for(*node).is_none());
     witnesses.chain(group.deputy_for(me).map(|deputy| deputy.node))
-}
-
-/// Whether a member may drop a copy that `holders` list. The chunk stays safe without its deputy.
-pub fn may_shed(me: NodeId, group: &Group, holders: &BTreeSet<NodeId>) -> bool {
-    let holders = BTreeSet::from_iter(vouchers(me, group).filter(|node| holders.contains(node)));
-    group.deputy_for(me).is_some_and(|deputy| holders.contains(&deputy.node))
-        && may_drop(group, &holders)
 }
 
 #[cfg(test)]
@@ -319,19 +351,19 @@ mod tests {
             keyfall_proto::view::Deputy { member, node, since }
         };
         let mut group = Group { deputies: vec![deputy(0, 3)], ..group([true; 3]) };
-        assert!(may_shed(NodeId(0), &group, &nodes([1, 2, 3])));
-        assert!(!may_shed(NodeId(0), &group, &nodes([0, 1, 3])));
-        assert!(!may_shed(NodeId(0), &group, &nodes([1, 2])));
+        assert!(may_drop(NodeId(0), &group, Own::Intact, &nodes([1, 2, 3])));
+        assert!(!may_drop(NodeId(0), &group, Own::Intact, &nodes([0, 1, 3])));
+        assert!(!may_drop(NodeId(0), &group, Own::Intact, &nodes([1, 2])));
         group.deputies.push(deputy(1, 4));
-        assert!(!may_shed(NodeId(0), &group, &nodes([1, 2, 3, 4])));
+        assert!(!may_drop(NodeId(0), &group, Own::Intact, &nodes([1, 2, 3, 4])));
     }
 
     #[test]
     fn rule_11_a_new_disk_is_no_witness() {
         let group = group([true, true, false]);
         assert!(!covers_every_write(&group, &nodes([1, 2])));
-        assert!(!may_drop(&group, &nodes([1, 2])));
-        assert!(may_drop(&group, &nodes([0, 1])));
+        assert!(!may_drop(NodeId(4), &group, Own::Intact, &nodes([1, 2])));
+        assert!(may_drop(NodeId(4), &group, Own::Intact, &nodes([0, 1])));
     }
 
     #[test]
@@ -339,6 +371,6 @@ mod tests {
         let group = group([true, false, false]);
         assert!(!covers_every_write(&group, &nodes([1, 2])));
         assert!(covers_every_write(&group, &nodes([0])));
-        assert!(!may_drop(&group, &nodes([0, 1, 2])));
+        assert!(!may_drop(NodeId(4), &group, Own::Intact, &nodes([0, 1, 2])));
     }
 }

@@ -11,15 +11,16 @@ use keyfall_store::format::footer::Entry;
 use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep};
+use tokio::time::{Instant, interval, sleep, sleep_until};
 
 use crate::bulk::BulkCopy;
 use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
-    Duty, Fill, Sources, awaits_unread_segments, awaits_withheld_chunks, duty,
-    is_comparison_enough, judge_fill, may_be_acknowledged, may_drop,
+    Duty, Fill, Own, Sources, are_enough_holders, awaits_unread_segments, awaits_withheld_chunks,
+    duty, is_comparison_enough, judge_fill, may_be_acknowledged, may_drop,
 };
 use crate::last_copies::{LastCopies, is_remnant, is_sought, last_copies};
+use crate::obtain::Awaited;
 use crate::wire::OfferCopies;
 use crate::{Repair, RepairError, SLOW_CALL};
 
@@ -41,6 +42,8 @@ struct GroupTask {
     seen: Option<Group>,
     was_due_back: bool,
     until_comparison: Duration,
+    /// It outlasts a change of the group, or a member that keeps restarting would put it off for good.
+    next_comparison: Option<Instant>,
     is_due: bool,
     /// Since when the fill of this epoch has got nowhere.
     stuck: Option<(GroupEpoch, Instant)>,
@@ -110,7 +113,9 @@ impl Task for GroupTask {
     async fn wait(&mut self) {
         let (member, id, seen) = (&self.repair.member, self.id, self.seen.as_ref());
         let period = member.view().settings.compare_every;
-        let pause = self.until_comparison.min(period);
+        let latest = sleep(self.until_comparison.min(period).mul_f64(phase_of(id))).deadline();
+        let next = self.next_comparison.map_or(latest, |next| next.min(latest));
+        self.next_comparison = Some(next);
         let has_changed = |view: &ClusterView| {
             view.groups.get(&id) != seen
                 || seen.is_none() && heirs(view, id).next().is_some()
@@ -122,7 +127,7 @@ impl Task for GroupTask {
             biased;
             _ = views.wait_for(|view| has_changed(view)) => {}
             Ok(()) = self.attendance.changed() => self.until_comparison = FIRST_COMPARISON_WITHIN,
-            () = sleep(pause.mul_f64(phase_of(id))) => self.is_due = true,
+            () = sleep_until(next) => (self.is_due, self.next_comparison) = (true, None),
         }
     }
 }
@@ -206,6 +211,7 @@ impl Repair {
             seen: None,
             was_due_back: false,
             until_comparison,
+            next_comparison: None,
             is_due: false,
             stuck: None,
             attendance,
@@ -227,7 +233,7 @@ impl Repair {
         let spread = id.0 as usize % peers.len().max(1);
         peers.rotate_left(spread);
         let (mut withheld, mut awaited) = (BTreeMap::new(), BTreeMap::new());
-        let mut failure = RepairError::TooFewWitnesses;
+        let (mut failure, mut unconfirmed) = (RepairError::TooFewWitnesses, BTreeMap::new());
         for (failed, error) in self.copy_bulk(id, group.epoch, &peers).await {
             peers.retain(|peer| *peer != failed);
             failure = error;
@@ -246,6 +252,10 @@ impl Repair {
                 sources.restarted.extend((!comparison.has_recovered).then_some(peer));
                 let chunks = self.pull(peer, id, &comparison.slices, Take::Everything).await?;
                 awaited.extend(chunks.iter().filter_map(|it| Some((it.chunk, it.awaits?))));
+                unconfirmed.extend(chunks.iter().filter_map(|it| match it.awaits? {
+                    Awaited::Confirmation(witness) => Some((it.chunk, witness)),
+                    _ => None,
+                }));
                 // A source that has restarted may not have found all that it had before.
                 let after = self.compare_with(peer, id, group.epoch).await?;
                 if after.start != comparison.start {
@@ -269,7 +279,11 @@ impl Repair {
         }
         sources.is_overdue = stuck_since.is_some_and(|since| since.elapsed() >= Move::PATIENCE);
         let waits = awaits_withheld_chunks(self.net.me(), group);
-        let awaited = awaited.into_iter().find(|(chunk, _)| waits && !self.store.has(id, *chunk));
+        let awaited = awaited.into_iter().filter(|_| waits);
+        let unconfirmed = (unconfirmed.into_iter())
+            .filter(|(_, witness)| sources.awaits_confirmation_by(*witness))
+            .map(|(chunk, witness)| (chunk, Awaited::Confirmation(witness)));
+        let awaited = awaited.chain(unconfirmed).find(|(chunk, _)| !self.store.has(id, *chunk));
         let in_doubt = match (judge_fill(group, &sources), awaited) {
             (Fill::Unfinished, _) => return Err(failure),
             (Fill::InDoubt, Some((chunk, cause))) => {
@@ -360,7 +374,12 @@ impl Repair {
         self.store.drain_writes(id, group.epoch).await?;
         let revived = self.store.revived_copies();
         let has_sound = self.store.all_entries(id).any(|copy| !copy.is_damaged());
-        let takers = if has_sound { self.offer(id, group).await? } else { BTreeSet::new() };
+        let takers = match self.store.has_any(id) {
+            true if has_sound => self.offer(id, group).await?,
+            // A ruined copy can go without the offer.
+            true => self.offer(id, group).await.unwrap_or_default(),
+            false => BTreeSet::new(),
+        };
         let mut not_taken = None;
         // An appointment leaves the epoch as it is.
         let is_as_it_was = |view: &ClusterView| {
@@ -436,11 +455,11 @@ impl Repair {
         };
         let takers = join_all(self.peers_among(group.nodes()).into_iter().map(offer)).await;
         let takers = takers.into_iter().flatten().collect();
-        if may_drop(group, &takers) { Ok(takers) } else { Err(RepairError::TooFewWitnesses) }
+        are_enough_holders(group, &takers).then_some(takers).ok_or(RepairError::TooFewWitnesses)
     }
 
-    /// A copy is safe if `safe` members list their own shards. A damaged one cannot add to them for
-    /// now, so it is enough that `needed` witnesses have just read theirs.
+    /// A copy is safe if `safe` members list their own shards. A ruined one cannot add to them,
+    /// so it is enough that `needed` witnesses have just read theirs.
     async fn not_safe_elsewhere(
         &self,
         id: GroupId,
@@ -465,16 +484,20 @@ impl Repair {
                 }
                 None => self.store.has(id, copy.chunk),
             });
-            if !may_drop(group, &holders.map(|(node, _)| *node).collect()) {
+            if !may_drop(self.net.me(), group, Own::Intact, &holders.map(|it| it.0).collect()) {
                 unlisted.push(copy.chunk);
             }
         }
-        // Those that are gone by now were condemned.
-        let (sound, damaged): (Vec<_>, Vec<_>) = (unlisted.into_iter())
-            .filter(|chunk| self.store.entry(id, *chunk).is_some())
-            .partition(|chunk| self.store.has(id, *chunk));
-        let mut kept = self.unreadable_on_witnesses(id, group, damaged).await;
-        kept.extend(sound);
+        let (mut kept, mut ruined) = (BTreeSet::new(), Vec::new());
+        for chunk in unlisted {
+            if self.is_ruined(id, chunk).await {
+                ruined.push(chunk);
+            // One that is gone by now was condemned.
+            } else if self.store.entry(id, chunk).is_some() {
+                kept.insert(chunk);
+            }
+        }
+        kept.extend(self.unreadable_on_witnesses(id, group, ruined).await);
         Ok(kept)
     }
 

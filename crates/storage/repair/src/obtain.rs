@@ -2,7 +2,7 @@
 //!
 //! Under copies every record is that shard, so the first peer's is always enough.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join_all, try_join_all};
 use keyfall_custodian::Unbuilt;
@@ -13,7 +13,7 @@ use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 
 use crate::copy::Answer;
-use crate::duty::{fellow_witnesses, may_displace};
+use crate::duty::{Own, fellow_witnesses, may_drop};
 use crate::wire::Content;
 use crate::{QUICK_CALL, Repair, RepairError};
 
@@ -45,6 +45,8 @@ impl Withheld {
 pub enum Awaited {
     #[error("node {0} cannot supply it; check that node and its disk")]
     Member(NodeId),
+    #[error("node {0} does not say whether it has its shard; check that node")]
+    Confirmation(NodeId),
     #[error("too few members answer")]
     Members,
     #[error("no key node gives its key")]
@@ -129,7 +131,7 @@ impl<'a> Obtainer<'a> {
                 .iter()
                 .map(|it| Withheld { chunk: it.wanted.chunk, awaits: self.awaited_by(it) }),
         );
-        withheld.extend(self.admit(ready).await?.into_iter().map(Withheld::for_good));
+        withheld.extend(self.admit(ready).await?);
         failure.map_or(Ok(withheld), |error| Err(error.into()))
     }
 
@@ -231,18 +233,19 @@ impl<'a> Obtainer<'a> {
         Ok(ready)
     }
 
+    /// Also one that is marked as damaged, since its next read may work.
     fn other_shard_here(&self, chunk: ChunkId) -> Option<(Content, ShardId)> {
-        let entry = self.repair.store.entry(self.id, chunk).filter(|entry| !entry.is_damaged())?;
+        let entry = self.repair.store.entry(self.id, chunk)?;
         let is_other = entry.shard() != self.shard && entry.shard().code() == self.shard.code();
         is_other.then(|| (entry.into(), entry.shard()))
     }
 
     /// Returns the chunks of which this node must keep another seat's shard for now.
-    async fn admit(&self, records: Vec<Record>) -> Result<Vec<ChunkId>, StoreError> {
+    async fn admit(&self, records: Vec<Record>) -> Result<Vec<Withheld>, StoreError> {
         let store = &self.repair.store;
-        let kept = self.not_displaceable(records.iter().map(|record| record.header.chunk)).await;
+        let kept = self.not_displaceable(&records).await;
         // A sound copy may have come meanwhile, and only its range's word may remove that.
-        let is_wanted = |chunk| !store.has(self.id, chunk) && !kept.contains(&chunk);
+        let is_wanted = |chunk| !store.has(self.id, chunk) && !kept.contains_key(&chunk);
         let class = self.repair.class_in(self.id);
         let admit = |record| async {
             store
@@ -252,31 +255,53 @@ impl<'a> Obtainer<'a> {
         };
         let wanted = Vec::from_iter(records.into_iter().filter(|it| is_wanted(it.header.chunk.id)));
         try_join_all(wanted.into_iter().map(admit)).await?;
-        Ok(kept.into_iter().collect())
+        Ok(kept.into_iter().map(|(chunk, awaits)| Withheld { chunk, awaits }).collect())
     }
 
-    /// A disk has one shard of a chunk, so the new one would take the place of the old.
-    async fn not_displaceable(&self, chunks: impl Iterator<Item = ChunkRef>) -> BTreeSet<ChunkId> {
-        let here =
-            Vec::from_iter(chunks.filter_map(|it| Some((it, self.other_shard_here(it.id)?))));
+    /// What this seat's shard of the chunk would take the place of, since a disk has only one.
+    async fn displaced_by(&self, chunk: ChunkRef) -> Option<(Content, Own)> {
+        let store = &self.repair.store;
+        // This comes first, since a segment's copies are in the index before it counts as read.
+        let may_hide_one = self.shard != ShardId::WHOLE && store.has_unread_segments();
+        match self.other_shard_here(chunk.id) {
+            Some(_) if self.repair.is_ruined(self.id, chunk.id).await => None,
+            Some((content, old)) => Some((content, Own::OldShard(Some(old)))),
+            // The reload of such a segment keeps this seat's shard, and can ask nobody.
+            None => (may_hide_one && store.entry(self.id, chunk.id).is_none())
+                .then(|| (chunk.into(), Own::OldShard(None))),
+        }
+    }
+
+    /// The chunks whose old shards must stay, each with what may yet let it go.
+    async fn not_displaceable(&self, records: &[Record]) -> BTreeMap<ChunkId, Option<Awaited>> {
+        let (me, mut here) = (self.repair.net.me(), Vec::new());
+        for record in records {
+            let chunk = record.header.chunk;
+            here.extend(self.displaced_by(chunk).await.map(|old| (chunk, old)));
+        }
         if here.is_empty() {
-            return BTreeSet::new();
+            return BTreeMap::new();
         }
         let chunks = Vec::from_iter(here.iter().map(|(chunk, _)| *chunk));
         let call = &ConfirmCopies { chunks, accepts_revoked: true, revision: self.view.revision };
         let ask = |peer| async move {
-            let held = self.repair.net.call(peer, call.clone(), QUICK_CALL).await.ok()?.ok()?;
-            Some((self.group.shard_of(peer)?, held))
+            let answer = self.repair.net.call(peer, call.clone(), QUICK_CALL).await;
+            (peer, answer.ok().and_then(Result::ok))
         };
-        let peers = self.repair.peers_among(fellow_witnesses(self.repair.net.me(), self.group));
-        let answers =
-            Vec::from_iter(join_all(peers.into_iter().map(ask)).await.into_iter().flatten());
-        let kept = here.into_iter().enumerate().filter(|&(at, (chunk, (content, old)))| {
-            let holders = answers.iter().filter(|(_, held)| held.get(at) == Some(&true));
-            let elsewhere = holders.map(|(shard, _)| *shard).collect();
-            content != chunk.into() || !may_displace(old, self.shard, &elsewhere)
+        let peers = self.repair.peers_among(fellow_witnesses(me, self.group));
+        let answers = join_all(peers.into_iter().map(ask)).await;
+        let unheard = Vec::from_iter(answers.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+        let kept = here.into_iter().enumerate().filter_map(|(at, (chunk, (content, own)))| {
+            let has_it = |held: &Vec<bool>| held.get(at) == Some(&true);
+            let holders = answers.iter().filter(|(_, held)| held.as_ref().is_some_and(has_it));
+            let may_go_with = |others: &[NodeId]| {
+                let holders = holders.clone().map(|it| it.0).chain(others.iter().copied());
+                content == chunk.into() && may_drop(me, self.group, own, &holders.collect())
+            };
+            let awaited = unheard.first().copied().filter(|_| may_go_with(&unheard));
+            (!may_go_with(&[])).then_some((chunk.id, awaited.map(Awaited::Confirmation)))
         });
-        kept.map(|(_, (chunk, _))| chunk.id).collect()
+        kept.collect()
     }
 }
 

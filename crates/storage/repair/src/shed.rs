@@ -9,7 +9,7 @@ use keyfall_store::format::footer::Entry;
 use keyfall_types::{GroupId, NodeId, TenantId};
 
 use crate::compare::SLICES_PER_LIST;
-use crate::duty::{may_shed, vouchers};
+use crate::duty::{Own, may_drop, vouchers};
 use crate::last_copies::is_sought;
 use crate::wire::ShedShares;
 use crate::{Repair, RepairError};
@@ -24,7 +24,7 @@ impl Repair {
         };
         let Some(group) = view.groups.get(&id).filter(has_caller) else { return Ok(()) };
         let mut peers = self.peers_among(vouchers(me, group));
-        if !may_shed(me, group, &BTreeSet::from_iter(peers.iter().copied())) {
+        if !may_drop(me, group, Own::Intact, &BTreeSet::from_iter(peers.iter().copied())) {
             return Ok(());
         }
         // A peer whose own deputy has been released then drops nothing more on this node's word.
@@ -46,7 +46,7 @@ impl Repair {
                 let holders = lists.iter().filter(|(peer, sound)| {
                     sound.get(&(*copy).into()).is_some_and(|it| Some(*it) == group.shard_of(*peer))
                 });
-                may_shed(me, group, &holders.map(|(node, _)| *node).collect())
+                may_drop(me, group, Own::Intact, &holders.map(|(node, _)| *node).collect())
             });
             let copies = Vec::from_iter(copies.iter().map(|copy| (id, copy.chunk)));
             self.store.drop_while(&copies, is_as_it_was).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keyfall_disk::Queue;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, GroupId};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
@@ -15,7 +16,14 @@ use crate::inventory::{Inventory, Phase, SegmentInfo};
 use crate::store::{Shared, Store};
 
 impl Store {
-    /// Only for chunks that their range has condemned (rule 7). Compaction frees the space.
+    /// Each copy that goes from now on, or gives way to another shard. The simulation judges them.
+    pub fn watch_drops(&self) -> UnboundedReceiver<(GroupId, Entry)> {
+        let (watcher, drops) = unbounded_channel();
+        self.0.inventory.lock().drop_watcher = Some(watcher);
+        drops
+    }
+
+    /// Only for copies that are condemned (rule 7), or were read and are ruined. Compaction frees the space.
     pub async fn drop_copies(&self, copies: &[(GroupId, ChunkId)]) {
         self.drop_each(copies, |inventory, (group, chunk)| inventory.drop_copy(*group, *chunk))
             .await;

@@ -11,6 +11,7 @@ use keyfall_disk::BLOCK_BYTES;
 use keyfall_proto::view::Code;
 use keyfall_types::{ChunkId, GroupId, TenantId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::format::footer::{Entry, footer_len};
 use crate::format::{Place, SegmentId, SegmentKey, SegmentName};
@@ -146,6 +147,7 @@ pub struct Inventory {
     pub judgements: u64,
     /// How many records have become readable since this start, in unread segments or after damage.
     pub revived_copies: u64,
+    pub drop_watcher: Option<UnboundedSender<(GroupId, Entry)>>,
 }
 
 impl Inventory {
@@ -313,6 +315,9 @@ impl Inventory {
         self.segment_mut(entry.segment).count_descent(group, &entry);
         let old = self.index.insert(group, entry)?;
         self.count_dead(&old);
+        if old.shard() != entry.shard() {
+            self.announce_drop(group, old);
+        }
         self.bury(old.place());
         self.count_rewrite(old.segment, &entry)
     }
@@ -352,7 +357,12 @@ impl Inventory {
         if let Some(old) = self.index.remove(group, chunk) {
             self.count_dead(&old);
             self.bury(old.place());
+            self.announce_drop(group, old);
         }
+    }
+
+    fn announce_drop(&self, group: GroupId, entry: Entry) {
+        self.drop_watcher.iter().for_each(|watcher| _ = watcher.send((group, entry)));
     }
 
     /// The chunk's entry, if it still points at `place`.

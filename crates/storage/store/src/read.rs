@@ -176,11 +176,7 @@ impl Store {
     }
 
     /// Whether the record's bytes are wrong. Unlike [`Self::check`], it fails if the disk does not give them.
-    pub(crate) async fn is_ruined(
-        &self,
-        group: GroupId,
-        chunk: ChunkId,
-    ) -> Result<bool, StoreError> {
+    pub async fn is_ruined(&self, group: GroupId, chunk: ChunkId) -> Result<bool, StoreError> {
         loop {
             let (entry, name, damage) = self.0.locate(group, chunk, Reader::Repair)?;
             if name.is_foreign(&self.0.member.view()) {

@@ -118,6 +118,8 @@ impl Shared {
     }
 
     /// Keeps a sound record, then this seat's shard, then an unfenced one, then the newer.
+    ///
+    /// Repair stores a shard beside an unread segment only if the chunk can do without another in there.
     fn decide(&self, contest: &Contest, sound: &BTreeSet<Place>) -> io::Result<()> {
         let (&Contest { group, rival, holder }, is_fenced) = (contest, self.door.fenced());
         let (view, mut inventory) = (self.member.view(), self.inventory.lock());

@@ -57,7 +57,7 @@ impl World<'_> {
             shed.holders.extend(lists.then_some(peer));
             self.process(me)?.shedding = Some(shed);
         } else if self.chunks[shed.chunk].group_in(&view).epoch == shed.group.epoch
-            && (duty::may_shed(me, &shed.group, &shed.holders)
+            && (duty::may_drop(me, &shed.group, Own::Intact, &shed.holders)
                 || self.flag("no-list-before-shedding"))
         {
             self.seen.insert("shed");

@@ -24,7 +24,7 @@ mod duty;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use duty::{Duty, Fill, Sources};
+use duty::{Duty, Fill, Own, Sources};
 use keyfall_control::planner::Outages;
 use keyfall_control::report;
 use keyfall_control::state::{
@@ -104,6 +104,8 @@ struct Process {
     fenced: usize,
     last_renewal: Option<Renewal>,
     unread: BTreeSet<usize>,
+    /// The groups that it has compared with all their witnesses since it started.
+    recovered: BTreeSet<GroupId>,
     clean: Option<CleanReport>,
     keys: KeyReport,
     minted: Option<KeyVersion>,

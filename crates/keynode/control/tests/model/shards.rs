@@ -48,8 +48,7 @@ impl World<'_> {
         self.seen.insert("back in another seat");
         let others = duty::fellow_witnesses(me, group).filter(|it| view.is_up(*it));
         let holders = others.filter(|it| self.nodes[it].process.is_some() && self.has(*it, n));
-        let elsewhere = holders.filter_map(|it| group.shard_of(it)).collect();
-        duty::may_displace(self.shard(me, n), shard, &elsewhere)
+        duty::may_drop(me, group, Own::OldShard(Some(self.shard(me, n))), &holders.collect())
     }
 
     /// The sources that have nothing of what the fill lacks, as `fill` in repair/groups.rs finds them.

@@ -166,7 +166,10 @@ impl World<'_> {
                 .filter(|n| id.contains(self.chunks[*n].id) && self.entry(me, *n).is_some());
             let offered = match duty::duty(me, &group) {
                 Duty::Keep => {
-                    let peer = *peers.iter().choose(&mut self.rng).filter(|_| compares)?;
+                    // repair/mend.rs asks the deputies too.
+                    let deputies = group.deputies.iter().map(|it| it.node);
+                    let peers = peers.into_iter().chain(deputies.filter(|it| view.is_up(*it)));
+                    let peer = peers.choose(&mut self.rng).filter(|_| compares)?;
                     return self.pull(me, peer, id, at).map(drop);
                 }
                 Duty::Deputize => {
@@ -214,17 +217,18 @@ impl World<'_> {
             let offers = !self.flag("no-offer");
             self.view_of(me)?.groups.get(&id).filter(|now| !now.has_deputy_on(me))?;
             let needs_offer = offered.iter().any(|n| self.has(me, *n)) && offers;
-            (!needs_offer || duty::may_drop(&task.group, &task.sources.copied)).then_some(())?;
+            (!needs_offer || duty::are_enough_holders(&task.group, &task.sources.copied))
+                .then_some(())?;
             for n in offered {
                 let lists = |w: &NodeId| self.nodes[w].process.is_some() && self.has(*w, n);
                 let holders = task.sources.copied.iter().copied().filter(lists).collect();
-                let reads = |w: NodeId| lists(&w) && self.is_good(w, n);
+                let reads = |w: &NodeId| lists(w) && self.is_good(*w, n);
+                let readers = task.group.witnesses().filter(reads).collect();
+                let is_ruined = self.entry(me, n).is_none_or(|(_, health)| health == Damaged);
                 if !offers
                     || self.view_of(me)?.is_evicted(me)
-                    || duty::may_drop(&task.group, &holders)
-                    || !self.has(me, n)
-                        && task.group.witnesses().filter(|w| reads(*w)).count()
-                            >= self.code.needed()
+                    || duty::may_drop(me, &task.group, Own::Intact, &holders)
+                    || is_ruined && duty::may_drop(me, &task.group, Own::Ruined, &readers)
                 {
                     self.put(me, n, None);
                 }

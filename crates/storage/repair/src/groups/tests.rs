@@ -280,3 +280,35 @@ async fn a_fill_yields_to_jobs_only_while_its_group_bears_a_further_loss() {
         assert_eq!(asked.send_replace(Vec::new()).last(), Some(&(is_third_up && !is_third_sick)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn comparisons_keep_their_time_while_a_member_keeps_restarting() {
+    let (repair, control, network) = start().await;
+    let times = watch::Sender::new(vec![Instant::now()]);
+    for peer in [2, 3].map(NodeId) {
+        let times = times.clone();
+        network.join(peer, Role::Storage).handle(move |_, _: CompareCopies| {
+            times.send_modify(|times| times.push(Instant::now()));
+            let slices = Vec::new();
+            async {
+                Ok(Comparison {
+                    slices,
+                    has_unread_segments: false,
+                    start: None,
+                    has_recovered: true,
+                })
+            }
+        });
+    }
+    let mut view = ClusterView::clone(&repair.member.view());
+    let period = view.settings.compare_every;
+    tokio::spawn(repair.tend(GROUP));
+    for _ in 0..30 {
+        sleep(period / 6).await;
+        view.groups[&GROUP].epoch.0 += 1;
+        control.set_view(view.clone()).await.unwrap();
+    }
+    times.send_modify(|times| times.push(Instant::now()));
+    let longest = times.borrow().windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(longest <= period, "no comparison came for {longest:?}");
+}

@@ -496,7 +496,7 @@ async fn rule_10_a_witness_with_another_seats_shard_lets_no_former_member_drop()
     for repair in &silent {
         repair.net.handle(|_, _: ConfirmCopies| async { Err(StoreError::Busy) });
     }
-    assert!(rig.move_seat(3, 0).await.unwrap());
+    rig.change_group(|group| group.members[3].node = node(0)).await;
     assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]));
     assert!(matches!(rig.hand_over(3).await, Err(RepairError::NotTaken(_))));
     silent.iter().for_each(|repair| repair.store.serve(&repair.net, |_, _| ()));
@@ -718,15 +718,90 @@ async fn members_that_all_hold_other_seats_shards_get_their_own() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: unconfirmed-shards-end-a-move"]
 async fn a_move_to_a_returning_node_outlasts_witnesses_that_cannot_confirm_for_now() {
     let mut rig = Rig::new(Code::FourPlusTwo).await;
     let shards = rig.write(1, 1000).await;
     rig.move_seat(0, SPARE).await.unwrap();
-    for number in [SPARE, 1, 2] {
-        rig.repair(number).net.handle(|_, _: ConfirmCopies| async { Err(StoreError::Busy) });
+    let silent = [SPARE, 1, 2].map(|it| rig.repair(it).clone());
+    for repair in &silent {
+        repair.net.handle(|_, _: ConfirmCopies| async { Err(StoreError::Busy) });
     }
-    let has_ended = rig.move_seat(3, 0).await.is_ok();
-    let has_its_own = rig.held(0, &shards[0]).await.as_ref() == Some(&shards[3]);
-    assert!(!has_ended || has_its_own, "open bug: unconfirmed-shards-end-a-move");
+    let began = tokio::time::Instant::now();
+    assert!(rig.move_seat(3, 0).await.is_err());
+    tokio::time::sleep(Move::PATIENCE * 2).await;
+    let overdue = rig.repair(0).fill(rig.id, rig.group(), Some(began)).await;
+    assert!(matches!(overdue, Err(RepairError::Awaited(_, Awaited::Confirmation(_)))));
+
+    silent.iter().for_each(|repair| repair.store.serve(&repair.net, |_, _| ()));
+    assert!(!rig.fill(0).await.unwrap());
+    assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[3]));
+}
+
+/// Node 0 is on its way back into seat 1, and the chunk needs the shard that it has of seat 0.
+async fn return_with_a_needed_shard(code: Code) -> (Rig, Vec<Record>) {
+    let mut rig = Rig::new(code).await;
+    let shards = rig.shards(1, 1000, 1);
+    rig.put(&shards[..code.needed()]).await;
+    rig.change_group(|group| {
+        group.members[0].node = node(SPARE);
+        group.moving = Some(Move { from: node(1), to: node(0) });
+    })
+    .await;
+    (rig, shards)
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_returned_node_keeps_a_needed_shard_that_it_fails_to_read() {
+    for code in CODED {
+        let (rig, shards) = return_with_a_needed_shard(code).await;
+        let disk = &rig.nodes[&node(0)].disk;
+        disk.fail_reads(true);
+        rig.repair(0).store.check(rig.id, shards[0].header.chunk.id).await.unwrap_err();
+        rig.mend(0, &shards[0]).await;
+        disk.fail_reads(false);
+        assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]), "{code}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_returned_node_keeps_a_needed_shard_that_is_in_an_unread_segment() {
+    for code in CODED {
+        let (mut rig, shards) = return_with_a_needed_shard(code).await;
+        let disk = rig.nodes[&node(0)].disk.crash();
+        disk.hold_jobs();
+        let fail_the_segments = async {
+            // One job reads the fences, and the next the drops.
+            for _ in 0..3 {
+                disk.run_held_jobs();
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            disk.fail_reads(true);
+            disk.release_jobs();
+        };
+        tokio::join!(biased; fail_the_segments, rig.start(0, disk.clone()));
+        let store = &rig.repair(0).store;
+        assert!(store.has_unread_segments() && !store.has_any(rig.id));
+        rig.mend(0, &shards[0]).await;
+        disk.fail_reads(false);
+        tokio::time::sleep(Duration::from_mins(1)).await;
+        assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]), "{code}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_former_member_keeps_a_shard_that_it_fails_to_read_until_the_chunk_is_safe() {
+    for code in CODED {
+        let mut rig = Rig::new(code).await;
+        let shards = rig.write(1, 1000).await;
+        rig.move_seat(0, SPARE).await.unwrap();
+        let (store, chunk) = (rig.repair(0).store.clone(), shards[0].header.chunk.id);
+        rig.nodes[&node(0)].disk.fail_reads(true);
+        store.check(rig.id, chunk).await.unwrap_err();
+        let down = Vec::from_iter(1..=(code.seats() - code.needed()) as u32);
+        rig.set_up(&down, false).await;
+        assert!(rig.hand_over(0).await.is_err() && store.entry(rig.id, chunk).is_some(), "{code}");
+        rig.set_up(&down, true).await;
+        rig.hand_over(0).await.unwrap();
+        assert_eq!(store.entry(rig.id, chunk), None);
+    }
 }

@@ -465,6 +465,9 @@ impl Node {
         }
         let indexed = std::mem::take(&mut self.life.lock().indexed);
         oracle::check_start(&cluster, &self, &indexed, &found);
+        if let Some(Storage { store, .. }) = self.storage() {
+            tokio::spawn(oracle::check_drops(cluster.clone(), self.id, store));
+        }
         // A storage node can be the first to show a view, if control's leader is still starting.
         let views = node.control().map_or_else(|| node.member().watch(), |control| control.view());
         tokio::spawn(cluster.follow(views));

@@ -207,7 +207,12 @@ impl Copies {
     }
 
     /// Those that it has not dropped, as far as its running store shows.
-    fn kept_on(&self, cluster: &Cluster, node: NodeId, chunk: &ChunkRef) -> Vec<ShardId> {
+    pub(super) fn kept_on(
+        &self,
+        cluster: &Cluster,
+        node: NodeId,
+        chunk: &ChunkRef,
+    ) -> Vec<ShardId> {
         let is_indexed = |shard: &ShardId| {
             cluster.node(node).storage().is_none_or(|storage| {
                 storage.store.entry(chunk.group, chunk.id).is_some_and(|it| it.shard() == *shard)

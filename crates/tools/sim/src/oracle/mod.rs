@@ -4,6 +4,7 @@ mod absent;
 mod audit;
 mod claims;
 mod copies;
+mod drops;
 mod fences;
 mod keys;
 mod lost;
@@ -24,6 +25,7 @@ pub use self::absent::Absences;
 pub use self::audit::{Note, Notes};
 pub use self::claims::{check_key_node, check_start};
 pub use self::copies::{Copies, Scans, chunks_under, keys_on_disk, records_in};
+pub use self::drops::check_drops;
 pub use self::fences::Fences;
 pub use self::keys::{Keys, check_settled_keys};
 pub use self::lost::{

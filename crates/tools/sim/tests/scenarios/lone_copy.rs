@@ -12,7 +12,7 @@ use keyfall_sim::cluster::{Crash, LOCKED_BUCKET, PLAIN_BUCKET};
 use keyfall_sim::{operator, oracle, simulate};
 use tokio::time::sleep;
 
-use crate::scene::{LONG, Scene, eventually, first_key, has, name, rot, tenant};
+use crate::scene::{LONG, Scene, eventually, first_key, has, lose, name, rot, tenant};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Place {
@@ -142,7 +142,7 @@ fn rule_4_a_chunk_that_no_disk_has_blocks_destruction_and_is_named_wherever_it_i
             let (name, chunk, _open) = plant(&scene, place).await;
             sleep(Duration::from_millis(50)).await;
             for node in &scene.nodes {
-                node.storage().unwrap().store.drop_copies(&[(chunk.group, chunk.id)]).await;
+                lose(node, &chunk).await;
             }
             scene.reprotect().await;
             assert_refused(&scene, place).await;
