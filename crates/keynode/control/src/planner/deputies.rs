@@ -2,10 +2,11 @@
 //!
 //! What deputies report only says when a survey is worth starting. The survey is the proof.
 
-use keyfall_proto::view::{Deputy, Excuse, Group, Move};
+use keyfall_proto::view::{Deputy, Excuse, Group};
 use keyfall_types::{NodeId, TenantId};
 
-use super::{Loads, Outages};
+use super::takers::is_in_the_way;
+use super::{Hindrance, Loads, Outages, takers};
 use crate::state::{Excuses, JobRecord, Stage, State, Step};
 
 /// A step for each of thousands of jobs would make one large entry in the log.
@@ -61,10 +62,6 @@ pub(super) fn needing_deputies(state: &State, outages: &Outages) -> Vec<NodeId> 
         .collect()
 }
 
-pub(super) fn may_deputize(state: &State, id: NodeId) -> bool {
-    state.view.has_space(id) && !state.view.condition(id).catalog_only
-}
-
 pub fn share_of(state: &State, loads: &Loads, tenant: TenantId, member: NodeId) -> Share {
     let groups = state.view.groups.values().filter(|group| group.has_member(member));
     groups
@@ -101,9 +98,7 @@ fn share_in(
 ) -> Share {
     let revoked_at = state.jobs[&tenant].revoked_revision;
     // A node that is down or sick may have space, so the share waits until it is fit or leaving.
-    let mut takers = state.view.staying_disks().map(|(id, _)| id).filter(|&to| {
-        !state.view.condition(to).full && group.has_place_for(Move { from: member, to })
-    });
+    let mut takers = takers(state, group, member, Hindrance::Unfit);
     let Some(deputy) = group.deputy_for(member) else {
         return if takers.next().is_some() { Share::Fetching } else { Share::DoesNotFit };
     };
@@ -152,9 +147,10 @@ pub(super) fn surveys(state: &State, outages: &Outages, loads: &Loads) -> Vec<St
     steps.take(SURVEYS_PER_PLAN).collect()
 }
 
-/// A deputy keeps its copies until its member has them again, or a move has filled the seat.
+/// A deputy keeps its copies until its member has them again, a move has filled the seat, or a lost
+/// seat needs its node.
 pub(super) fn releases(state: &State, outages: &Outages) -> Vec<Step> {
-    let view = &state.view;
+    let (view, lost) = (&state.view, &outages.lost());
     let is_lost = |deputy: &Deputy| {
         state.members[&deputy.node].departure.is_some()
             || view.is_evicted(deputy.node)
@@ -175,7 +171,12 @@ pub(super) fn releases(state: &State, outages: &Outages) -> Vec<Step> {
                     && !condition.behind
                     && !jobs_without_report(state, member).any(|job| job.revoked_revision <= since)
         };
-        let ended = group.deputies.iter().filter(move |it| is_lost(it) || is_needless(it));
+        let makes_way = move |deputy: &Deputy| {
+            let mut seats = group.nodes().filter(|node| lost.contains(node));
+            seats.any(|seat| is_in_the_way(state, group, deputy, seat))
+        };
+        let has_ended = move |it: &&Deputy| is_lost(it) || is_needless(it) || makes_way(it);
+        let ended = group.deputies.iter().filter(has_ended);
         ended.map(move |deputy| Step::ReleaseDeputy((id, group.epoch, deputy.member)))
     });
     steps.collect()

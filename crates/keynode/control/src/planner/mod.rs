@@ -14,6 +14,7 @@ mod retired;
 mod space;
 mod splits;
 mod stalls;
+mod takers;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub use outages::Outages;
 pub use ranges::place_range;
 pub use space::without_room;
 pub use stalls::Stalls;
+pub use takers::{Hindrance, takers};
 pub use zones::{
     Shortage, crowds_zones_without, default_code, has_zones_for_a_range, most_in_a_zone, shortage,
     voters_wanted, zones_too_small_for_five,

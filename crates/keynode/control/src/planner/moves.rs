@@ -15,7 +15,7 @@ pub(super) use self::deputies::{appointments, deputies_for_stragglers};
 use super::balance::{Balance, cohort_of};
 use super::space::Room;
 use super::zones::{GroupZones, most_in_a_zone, shuffle, without};
-use super::{Loads, Outages, can_fill, can_wait, keeps_groups_for_backup};
+use super::{Hindrance, Loads, Outages, can_fill, can_wait, keeps_groups_for_backup, takers};
 use crate::state::{State, Step};
 
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
@@ -35,7 +35,7 @@ struct Mover<'a> {
     balance: Balance,
     /// Staying, fit and filled. A node needs no space to give groups away.
     givers: Vec<NodeId>,
-    /// Those of them that are able to fill more.
+    /// Those of them that are able to fill more, in order.
     ready: Vec<NodeId>,
     /// Moves from or to each node.
     busy: BTreeMap<NodeId, u32>,
@@ -177,7 +177,11 @@ impl<'a> Mover<'a> {
         let going = view.groups.iter().filter_map(|(id, group)| {
             // Of two that go, the one that can still be copied from goes last.
             let members = group.members.into_iter().filter(|it| must_go(group.code(), it));
-            let from = members.min_by_key(|member| (serves(member), view.is_up(member.node)))?;
+            let from = members.min_by_key(|member| {
+                // The only free node may be the other one's deputy.
+                let taker = takers(state, group, member.node, Hindrance::SpareDeputy).next();
+                (taker.is_none(), serves(member), view.is_up(member.node))
+            })?;
             Some((id, group, from))
         });
         let mut going: Vec<_> = going.collect();
@@ -188,7 +192,8 @@ impl<'a> Mover<'a> {
         let leaves_space = count_nodes(lost.map(|(_, _, from)| from.node)) > 1
             && !self.room.fits_all(unmoved.map(|(_, group, _)| group.code()));
         for (id, group, member) in going {
-            if group.moving.is_some() || !outages.has_sources(group, member.node) {
+            let is_allowed = group.moving.is_none() && self.moves_allowed[&group.code()] > 0;
+            if !is_allowed || !outages.has_sources(group, member.node) {
                 continue;
             }
             let (cohort, from) = (cohort_of(self.state, *id), member.node);
@@ -205,10 +210,11 @@ impl<'a> Mover<'a> {
                 let is_spared = is_sparing && fitting.groups_on(node, group.code()) == Some(0);
                 self.room_on(node, group.code()) > 0 && !is_spared || has_copies(node)
             };
-            let free = self.ready.iter().copied().filter(|node| {
-                group.has_place_for(Move { from, to: *node })
-                    && has_room(*node)
-                    && self.may_move(group.code(), *node, MAX_REBUILDS_PER_NODE)
+            let ready = |borne| {
+                takers(state, group, from, borne).filter(|it| self.ready.binary_search(it).is_ok())
+            };
+            let free = ready(Hindrance::None).filter(|node| {
+                has_room(*node) && self.may_move(group.code(), *node, MAX_REBUILDS_PER_NODE)
             });
             // Only a copy that is of no use where it is goes to a crowded zone rather than wait.
             let stays = view.nodes[&from].membership == Membership::Member;
@@ -218,12 +224,13 @@ impl<'a> Mover<'a> {
                 continue;
             }
             let can_keep_apart = match is_of_use || (stays && can_fill(state, from)) {
-                true => state.view.staying_disks().any(|(node, _)| fits(node)),
+                true => {
+                    let may_keep_it = stays && !view.condition(from).catalog_only && fits(from);
+                    may_keep_it || takers(state, group, from, Hindrance::Full).any(fits)
+                }
                 // What has arrived of a running move counts twice, so a busy node may have room yet.
-                false => self
-                    .ready
-                    .iter()
-                    .any(|node| fits(*node) && (has_room(*node) || self.busy.contains_key(node))),
+                false => ready(Hindrance::SpareDeputy)
+                    .any(|node| fits(node) && (has_room(node) || self.busy.contains_key(&node))),
             };
             let has_space =
                 |node: &NodeId| !early.contains(&from) || fitting.has_one(*node, group.code());

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::view::{Code, Group};
+use keyfall_proto::view::{Code, Group, Membership};
 use keyfall_types::NodeId;
 
-use super::Ages;
+use super::{Ages, can_wait};
 use crate::state::State;
 
 /// An outage that has lasted this part of `evict_after` is more than a restart.
@@ -57,6 +57,14 @@ impl<'a> Outages<'a> {
     /// The staying nodes that have been down or sick for `evict_after`.
     pub fn overdue(&self) -> BTreeSet<NodeId> {
         self.staying_after(self.state.view.settings.evict_after).collect()
+    }
+
+    /// The nodes whose seats need others, and that cannot do their work until then.
+    pub fn lost(&self) -> BTreeSet<NodeId> {
+        let members = self.state.view.storage_members();
+        let leaving = members.filter(|(_, node)| node.membership != Membership::Member);
+        let gone = leaving.map(|(id, _)| id).filter(|id| !can_wait(self.state, *id));
+        gone.chain(self.overdue()).collect()
     }
 
     /// The drained nodes that have been too sick to empty their disks for `evict_after`.

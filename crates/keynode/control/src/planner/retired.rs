@@ -3,6 +3,7 @@
 use keyfall_proto::view::Move;
 
 use super::zones::{GroupZones, shuffle, without};
+use super::{Hindrance, takers};
 use crate::state::{State, Step};
 
 pub(super) fn replacements(state: &State) -> Vec<Step> {
@@ -14,9 +15,7 @@ pub(super) fn replacements(state: &State) -> Vec<Step> {
             .next()
             .filter(|_| group.moving.is_none())?;
         let staying = without(group.nodes(), from);
-        let free = state.view.staying_disks().map(|(node, _)| node);
-        let free = free.filter(|node| state.view.has_space(*node) && !group.has_member(*node));
-        let free = free.filter(|node| node.is_apart_from(&staying));
+        let free = takers(state, group, from, Hindrance::FailsToFill);
         let to = free.min_by_key(|node| {
             (!zones.fits(group.code(), &staying, *node), shuffle(*node, id.0))
         })?;

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use keyfall_proto::catalog::Position;
 use keyfall_proto::operator::{Blocker, quoted};
-use keyfall_proto::view::{Code, Group, Membership, NodeKind};
+use keyfall_proto::view::{Code, Group, NodeKind};
 use keyfall_types::{GroupId, NodeId, TenantId};
 
 use super::Reporter;
 use super::blockers::passes_unaided;
-use crate::planner::{self, Ages, Outages};
+use crate::planner::{self, Ages, Hindrance, Outages};
 use crate::state::{Gap, Stage, SurveyPurpose};
 
 /// Of each kind. `node list` and a tenant's status have the rest.
@@ -94,20 +94,18 @@ impl Reporter {
 
     /// Of the groups that lack a member for good.
     fn groups_without_target(&self, outages: &Outages) -> Option<Blocker> {
-        let (state, overdue) = (&self.state, outages.overdue());
-        let staying = state.view.staying_storage().map(|(id, _)| id);
+        let (state, lost) = (&self.state, outages.lost());
         let without_room = planner::without_room(state, &self.loads);
-        let takers =
-            staying.filter(|id| planner::can_fill(state, *id) && !without_room.contains(id));
-        let takers = Vec::from_iter(takers);
-        let is_lost = |node: NodeId| {
-            let leaves = state.view.nodes[&node].membership != Membership::Member;
-            overdue.contains(&node) || leaves && !state.view.is_fit(node)
-        };
         let stuck = state.view.groups.values().filter(|group| {
-            let (lost, kept): (Vec<_>, Vec<_>) = group.nodes().partition(|node| is_lost(*node));
-            let can_take = |node: &NodeId| node.is_apart_from(&kept) && !lost.contains(node);
-            !lost.is_empty() && group.moving.is_none() && !takers.iter().any(can_take)
+            // A barred node that works still has its copy.
+            let is_lost = |node: &NodeId| lost.contains(node) && !state.view.is_fit(*node);
+            let seats = Vec::from_iter(group.nodes().filter(is_lost));
+            let takers =
+                |from: &NodeId| planner::takers(state, group, *from, Hindrance::SpareDeputy);
+            let can_take = |to| planner::can_fill(state, to) && !without_room.contains(&to);
+            !seats.is_empty()
+                && group.moving.is_none()
+                && !seats.iter().flat_map(takers).any(can_take)
         });
         let count = Some(stuck.count()).filter(|count| *count > 0)?;
         let advice = format!(

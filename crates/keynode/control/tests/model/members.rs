@@ -2,6 +2,9 @@
 
 use super::*;
 
+/// As a count of groups that are not compared, it marks a renewal that serves only the gateway.
+const ALL_GROUPS: u32 = u32::MAX;
+
 impl World<'_> {
     pub(super) fn post(&mut self, command: Command) {
         if self.chance(0.75) { self.deliver(command) } else { self.mail.push(command) }
@@ -20,7 +23,8 @@ impl World<'_> {
             }
             _ => None,
         };
-        let is_uncompared = |it: &Renewal| it.standing.iter().any(|it| it.groups_uncompared > 0);
+        let is_uncompared =
+            |it: &Renewal| it.standing.iter().any(|it| it.groups_uncompared == ALL_GROUPS);
         let is_for_gateway = matches!(&command, Command::Renew(all) if is_uncompared(&all[0].1));
         let was = renewal.is_none().then(|| self.state.view.nodes.clone());
         let outcome = self.apply(command);
@@ -93,9 +97,24 @@ impl World<'_> {
     /// While the disk stands still, the node stays up and its store gets no lease.
     fn renew_gateway(&mut self, id: NodeId) -> Option<()> {
         let last = self.process(id)?.last_renewal.clone()?;
-        let standing = Some(Standing { groups_uncompared: 1, ..Standing::default() });
+        let standing = Some(Standing { groups_uncompared: ALL_GROUPS, ..Standing::default() });
         self.post(Command::Renew(vec![(id, Renewal { clean: Vec::new(), standing, ..last })]));
         Some(())
+    }
+
+    /// As if the node had just compared each of its groups with the members that run.
+    fn count_uncompared(&mut self, me: NodeId) -> Option<u32> {
+        let (view, mut count) = (self.view_of(me)?, 0);
+        for (id, group) in view.groups.iter().filter(|(_, it)| duty::duty(me, it) == Duty::Keep) {
+            let heard = group.nodes().filter(|it| self.nodes[it].process.is_some()).collect();
+            let recovered = &mut self.process(me)?.recovered;
+            let has_recovered = id.lineage().any(|it| recovered.contains(&it));
+            match duty::is_comparison_enough(group, &heard, has_recovered) {
+                true => _ = recovered.insert(*id),
+                false => count += 1,
+            }
+        }
+        Some(count)
     }
 
     pub(super) fn renew(&mut self, id: NodeId) -> Option<()> {
@@ -103,6 +122,7 @@ impl World<'_> {
         if id.0 >= 10 && self.now.is_multiple_of(8) {
             return self.renew_gateway(id);
         }
+        let groups_uncompared = self.count_uncompared(id)?;
         let Node { process: Some(process), disk, .. } = self.nodes.get_mut(&id)? else {
             return None;
         };
@@ -111,7 +131,7 @@ impl World<'_> {
         let mark = disk.mark.as_mut()?;
         mark.counter = mark.counter.next();
         let keys = (id.0 < 10).then(|| process.keys.clone());
-        let standing = Some(Standing::default());
+        let standing = Some(Standing { groups_uncompared, ..Standing::default() });
         let renewal = Renewal {
             start: process.start,
             counter: mark.counter,

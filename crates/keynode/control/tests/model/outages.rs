@@ -1,8 +1,10 @@
-//! After a run's faults, a zone or two nodes stay down for good, and the real planner takes over.
+//! After a run's faults, a zone or two nodes go down, and the real planner takes over. One may
+//! return at any moment. No more nodes join than the groups need.
 
 use std::time::Duration;
 
 use keyfall_control::planner::{self, Ages};
+use keyfall_control::report::Reporter;
 
 use super::*;
 
@@ -75,14 +77,54 @@ impl World<'_> {
             && self.state.view.groups.values().all(has_source)
     }
 
+    /// At times, and only if the other disks can make up for it.
+    fn damage_a_copy_on(&mut self, id: NodeId) -> Option<()> {
+        let (n, (version, _)) =
+            self.nodes[&id].disk.copies.clone().into_iter().choose(&mut self.rng)?;
+        let (view, chunk) = (&self.state.view, &self.chunks[n]);
+        let others =
+            chunk.group_in(view).witnesses().filter(|it| *it != id && self.is_good(*it, n));
+        let running = Vec::from_iter(others.filter(|it| self.nodes[it].process.is_some()));
+        (!chunk.flipped && self.can_give(running, n) && self.chance(0.3)).then_some(())?;
+        self.put(id, n, Some((version, Rotten)));
+        (self.chunks[n].flipped, self.chunks[n].was_flipped) = (true, true);
+        Some(())
+    }
+
+    fn has_a_problem_in_status(&self) -> bool {
+        let down = self.state.view.nodes.iter().filter(|(_, node)| !node.up);
+        let reporter = Reporter {
+            state: self.state.clone(),
+            now: Timestamp(self.now),
+            leader: NodeId(1),
+            reader: None,
+            loads: BTreeMap::new(),
+            waits: Default::default(),
+            reliefs: BTreeMap::new(),
+            silences: down.map(|(id, _)| (*id, LongAgo.silence(*id))).collect(),
+            searches: Default::default(),
+            voters: BTreeSet::new(),
+        };
+        let is_of_a_wait = |kind: &str| ["repair-waits", "job-waits"].contains(&kind);
+        reporter.cluster_status().problems.iter().any(|problem| is_of_a_wait(&problem.kind))
+    }
+
     /// Returns whether a job was open, and has ended.
     fn outlast_an_outage(&mut self) -> bool {
         (self.laggard, self.frozen) = (None, None);
-        let joiner = first_joiner(self.code);
-        (joiner..joiner + 4).for_each(|id| _ = self.nodes.entry(NodeId(id)).or_default());
         let victim = self.state.view.groups.get_min().unwrap().1.members[0].node;
         let mut dead = self.outage_around(victim);
-        dead.retain(|id| id.0 < joiner);
+        let returning = dead.iter().copied().choose(&mut self.rng).filter(|_| self.chance(0.6));
+        let return_round = self.rng.random_range(1..12);
+        // One run in five stays a node short.
+        let wanted = self.code.seats() - usize::from(self.chance(0.2));
+        for id in (first_joiner(self.code)..).map(NodeId) {
+            let runs = |it: &NodeId| !dead.contains(it) || Some(*it) == returning;
+            if self.storage().into_iter().filter(runs).count() >= wanted {
+                break;
+            }
+            self.nodes.entry(id).or_default();
+        }
         self.order_keys();
         // The scrub removes what was never committed, even if it is damaged.
         for n in (0..self.chunks.len()).filter(|n| !self.chunks[*n].committed).collect::<Vec<_>>() {
@@ -90,7 +132,11 @@ impl World<'_> {
             self.storage().into_iter().for_each(|id| self.put(id, n, None));
         }
         let mut had_job = false;
-        for _ in 0..ROUNDS {
+        for round in 0..ROUNDS {
+            if let Some(id) = returning.filter(|_| round == return_round) {
+                dead.remove(&id);
+                self.damage_a_copy_on(id);
+            }
             // The operator takes back drains and evictions.
             let is_out = |id: &NodeId| self.state.members.get(id).is_some_and(|it| it.stays_out);
             for node in Vec::from_iter(
@@ -103,15 +149,21 @@ impl World<'_> {
             had_job |= !self.state.jobs.is_empty();
             let view = &self.state.view;
             if self.state.jobs.proven_jobs().len() == self.state.jobs.len()
-                && dead.iter().all(|id| view.is_evicted(*id))
+                && dead.iter().all(|id| view.is_evicted(*id) || !view.nodes.contains_key(id))
                 && view.degraded_groups().next().is_none()
             {
                 return had_job;
             }
         }
-        if self.has_lost_nothing(&dead) {
-            note!(self, "dead {dead:?}: {:?}", self.state.destruction_gaps(T));
-            note!(self, "{:?}", Vec::from_iter(self.state.view.degraded_groups()));
+        note!(self, "dead {dead:?}: {:?}", self.state.destruction_gaps(T));
+        note!(self, "{:?}", Vec::from_iter(self.state.view.degraded_groups()));
+        let members = self.state.view.staying_storage().filter(|(id, _)| !dead.contains(id));
+        if members.count() < self.code.seats() || Outages::of(&self.state, &LongAgo).is_widespread()
+        {
+            if !self.has_a_problem_in_status() {
+                self.fail("repair or the job waits, and the status does not say so");
+            }
+        } else if self.has_lost_nothing(&dead) {
             self.fail("the outage holds up repair or the job");
         }
         false

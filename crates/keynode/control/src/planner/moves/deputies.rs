@@ -8,11 +8,10 @@ use keyfall_proto::view::{Group, Move};
 use keyfall_types::{GroupId, NodeId};
 
 use super::Mover;
-use crate::planner::Loads;
 use crate::planner::balance::cohort_of;
-use crate::planner::deputies::may_deputize;
 use crate::planner::space::spare_beside_clients;
 use crate::planner::zones::{shuffle, without};
+use crate::planner::{Hindrance, Loads, takers};
 use crate::state::{State, Step};
 
 struct Appointer<'a> {
@@ -158,12 +157,8 @@ impl<'a> Appointer<'a> {
     ) -> Option<NodeId> {
         let Mover { state, zones, balance, .. } = &self.mover;
         let staying = without(group.nodes(), from);
-        let able = state.view.staying_disks().map(|(node, _)| node).filter(|&to| {
-            may_deputize(state, to)
-                && group.has_place_for(Move { from, to })
-                && !group.has_deputy_on(to)
-                && is_able(to)
-        });
+        let able = takers(state, group, from, Hindrance::FailsToFill)
+            .filter(|&to| !group.has_deputy_on(to) && is_able(to));
         able.min_by_key(|&node| {
             let takes_group =
                 self.mover.ready.contains(&node) && self.mover.room_on(node, group.code()) > 0;
