@@ -21,7 +21,7 @@ use crate::disks::{Attachment, Disks, Ends};
 use crate::frame::{Frame, Payload};
 use crate::handlers::Handlers;
 use crate::message::{Exchange, Kind, Message};
-use crate::peers::{Peers, Rank, Score};
+use crate::peers::{FailedPeer, Peers, Rank, Score};
 use crate::pki::{Identity, Pin, PkiError};
 use crate::shed::{Deadline, Shedder};
 use crate::stages::Stages;
@@ -468,8 +468,7 @@ impl Net {
         self.host.peers.mark(node, best);
     }
 
-    /// The peers that have answered nothing since a call to them failed, and how long ago that was.
-    pub fn failed_peers(&self) -> Vec<(NodeId, Duration)> {
+    pub fn failed_peers(&self) -> Vec<FailedPeer> {
         self.host.peers.all_failed()
     }
 

@@ -36,7 +36,7 @@ pub struct Observations {
 }
 
 impl Observations {
-    /// If so many are silent to a node, the fault is more likely its own than theirs.
+    /// A node to which more are silent names a sample of them.
     pub const MANY_SILENT: usize = 3;
 }
 

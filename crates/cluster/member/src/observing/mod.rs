@@ -8,6 +8,7 @@ mod starvation;
 mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -33,6 +34,8 @@ const SYNCS_KEPT: usize = 5;
 const LONG_DISK_CALL: Duration = Duration::from_secs(4);
 /// By then control has missed the renewals of a peer that is simply dead.
 const LONG_SILENCE: Duration = Duration::from_secs(3);
+/// A large cluster probes a peer so seldom that seconds alone may pass without any.
+const FAILED_PROBES_OF_A_SILENCE: u32 = 2;
 /// The weakest machine that is fit for use may be slowed by this much work.
 const BUSY_BYTES_PER_S: u64 = 8 << 20;
 
@@ -150,11 +153,19 @@ impl Shared {
     fn long_silent(&self, view: &ClusterView) -> impl Iterator<Item = NodeId> {
         let net = self.finder().net();
         let mut failed = net.failed_peers();
-        failed.retain(|(id, _)| self.is_storage(view) && view.is_storage(*id) && view.is_up(*id));
+        failed
+            .retain(|it| self.is_storage(view) && view.is_storage(it.node) && view.is_up(it.node));
         // Asking has the peer probed again.
-        failed.retain(|(id, age)| net.is_silent(*id) && *age >= LONG_SILENCE);
+        failed.retain(|it| {
+            net.is_silent(it.node)
+                && it.since.elapsed() >= LONG_SILENCE
+                && it.failed_probes >= FAILED_PROBES_OF_A_SILENCE
+        });
+        // If nodes that miss many all named the same few, those would be blamed.
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        failed.sort_by_cached_key(|it| hasher.hash_one((self.me.node(), it.node.node())));
         // The disks behind one link must not crowd other links out of the report.
-        one_of_each_node(failed.into_iter().map(|(id, _)| id))
+        one_of_each_node(failed.into_iter().map(|it| it.node))
     }
 
     /// Control's advice sends the operator to this line.

@@ -1,5 +1,7 @@
 //! Whom control finds to limp, from what nodes report of each other.
 
+mod large;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,15 +21,23 @@ const BAD: u32 = 20;
 
 struct Watch {
     world: World,
+    nodes: u32,
     judge: LimpJudge,
     seconds: u64,
     queueing_ms: Option<u32>,
 }
 
-/// Each node watches the next five, and `waits` says what it finds of each.
 fn watching(waits: impl Fn(u32, u32) -> PeerWaits) -> impl Fn(u32) -> Observations {
+    watching_among(NODES, waits)
+}
+
+/// Each node watches the next five, and `waits` says what it finds of each.
+fn watching_among(
+    nodes: u32,
+    waits: impl Fn(u32, u32) -> PeerWaits,
+) -> impl Fn(u32) -> Observations {
     move |watcher| {
-        let watched = (1..=5).map(|step| 11 + (watcher - 11 + step) % NODES);
+        let watched = (1..=5).map(|step| 11 + (watcher - 11 + step) % nodes);
         let waits = |id| (NodeId(id), waits(watcher, id));
         Observations { peers: watched.map(waits).collect(), ..Observations::default() }
     }
@@ -47,8 +57,12 @@ fn one_waited_for(wait_ms: u32) -> impl Fn(u32) -> Observations {
 
 impl Watch {
     fn in_zones(zones: u32) -> Self {
-        let world = World::in_zones(NODES, zones);
-        Self { world, judge: LimpJudge::default(), seconds: 0, queueing_ms: None }
+        Self::of(NODES, zones)
+    }
+
+    fn of(nodes: u32, zones: u32) -> Self {
+        let world = World::in_zones(nodes, zones);
+        Self { world, nodes, judge: LimpJudge::default(), seconds: 0, queueing_ms: None }
     }
 
     /// Returns the nodes that limp afterwards, each with whether it is sick.
@@ -61,11 +75,16 @@ impl Watch {
                 let load = NodeLoad { time, observations, queueing_ms, ..NodeLoad::default() };
                 (NodeId(id), Arc::new(load))
             };
-            let loads: BTreeMap<_, _> = (11..11 + NODES).map(load).collect();
+            let loads: BTreeMap<_, _> = (11..11 + self.nodes).map(load).collect();
             let steps = self.judge.steps(&self.world.state.view, &loads, SECOND);
             if !steps.is_empty() {
                 self.world.apply(Command::Plan(steps)).unwrap();
-                (11..11 + NODES).for_each(|id| self.world.stand(id, Default::default()));
+                // A renewal makes a node sick or well.
+                for (id, condition) in self.world.state.view.conditions.clone() {
+                    if condition.sick != condition.limp.is_some_and(|it| it.is_sickness) {
+                        self.world.stand(id.0, Default::default());
+                    }
+                }
             }
         }
         let limping = self.world.state.view.conditions.iter().filter(|(_, it)| it.limp.is_some());
@@ -293,4 +312,19 @@ fn starvation_excuses_no_node_that_answers_nobody() {
     let silent = one_waited_for(PeerWaits::UNANSWERED);
     let observe = |id| Observations { starved_percent: 90 * u8::from(id == BAD), ..silent(id) };
     assert_eq!(Watch::in_zones(3).after(40, observe), [(BAD, true)]);
+}
+
+#[test]
+fn a_lasting_mild_mark_gives_way_to_a_dire_one() {
+    let mut watch = Watch::of(3, 3);
+    let observe = |disk_wait_ms| {
+        move |id| Observations {
+            starved_percent: 70 * u8::from(id == 11),
+            disk_wait_ms: disk_wait_ms * u32::from(id == 12),
+            ..Observations::default()
+        }
+    };
+    assert_eq!(watch.after(20, observe(1)), [(11, false)]);
+    assert_eq!(watch.after(5, observe(150)), [(11, false)]);
+    assert_eq!(watch.after(1, observe(2000)), [(12, false)]);
 }

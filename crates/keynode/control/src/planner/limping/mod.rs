@@ -3,6 +3,8 @@
 //! Avoiding a sound node costs little, so that mark comes within seconds. Sickness ends in an
 //! eviction, so it needs a grave symptom that lasts, and that nothing else explains.
 
+mod links;
+mod places;
 mod starvation;
 mod symptoms;
 
@@ -13,7 +15,8 @@ use keyfall_proto::limping::{Limp, Symptom};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{NodeId, Timestamp};
 
-pub use self::symptoms::silences;
+use self::links::Returns;
+pub use self::links::silences;
 use self::symptoms::{Blame, Finding, Reports, lower_median};
 use super::Loads;
 use crate::congestion::TOLERATED_QUEUEING_MS;
@@ -31,10 +34,12 @@ pub struct LimpJudge {
     /// The time on each node's last report, and for how long that has been its last.
     heard: BTreeMap<NodeId, (Timestamp, Duration)>,
     cases: BTreeMap<NodeId, Case>,
+    returns: Returns,
 }
 
 struct Case {
     limp: Limp,
+    age: Duration,
     /// Grows while the node is to blame, and shrinks while it is not.
     blamed_for: Duration,
     well_for: Duration,
@@ -44,11 +49,12 @@ struct Case {
 
 impl Case {
     fn new(limp: Limp) -> Self {
-        let (well_for, symptom_age) = Default::default();
-        Self { limp, blamed_for: SICK_AFTER * limp.is_sickness.into(), well_for, symptom_age }
+        let (age, well_for, symptom_age) = Default::default();
+        Self { limp, age, blamed_for: SICK_AFTER * limp.is_sickness.into(), well_for, symptom_age }
     }
 
     fn note(&mut self, finding: Option<&Finding>, elapsed: Duration) {
+        self.age += elapsed;
         self.well_for = if finding.is_some() { Duration::ZERO } else { self.well_for + elapsed };
         self.blamed_for = match finding.map_or(Blame::None, |finding| finding.blame) {
             Blame::Full => SICK_AFTER.min(self.blamed_for + elapsed),
@@ -74,7 +80,8 @@ impl LimpJudge {
     /// Takes a look, `elapsed` after the last. Returns the steps that would change a mark.
     pub fn steps(&mut self, view: &ClusterView, loads: &Loads, elapsed: Duration) -> Vec<Step> {
         let reports = self.fresh_reports(view, loads, elapsed);
-        let mut findings = symptoms::findings(view, &reports);
+        self.returns.note(view, elapsed);
+        let mut findings = symptoms::findings(view, &reports, &self.returns);
         let queueing_ms = reports.keys().filter_map(|id| loads[id].queueing_ms);
         let is_congested = f64::from(lower_median(queueing_ms)) > TOLERATED_QUEUEING_MS;
         starvation::judge(view, &reports, is_congested, &mut findings);
@@ -100,6 +107,7 @@ impl LimpJudge {
             case.note(findings.get(id), elapsed);
         }
         self.cases.retain(|id, case| case.well_for < RECOVERY && !view.is_former_key_node(*id));
+        places::allot(view, reports, findings, &mut self.cases);
         let limping = self.cases.iter().map(|(id, case)| (*id, case.limp)).collect();
         (limping != marked).then_some(Step::SetLimping(limping))
     }

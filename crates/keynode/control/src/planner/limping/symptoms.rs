@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::limping::{Observations, PeerWaits, Symptom, have_common_cause};
 use keyfall_proto::view::{ClusterView, by_node, count_nodes, one_of_each_node};
-use keyfall_types::{NodeId, WholeNode};
+use keyfall_types::NodeId;
+
+use super::links::{Returns, ends_of_broken_links};
 
 /// A node stands out if it waits this many times as long as the median node.
 const TIMES_USUAL: u32 = 4;
@@ -14,14 +16,10 @@ const PROBES: Scale = Scale { limps_at_ms: 40, is_grave_at_ms: 80, is_dire_at_ms
 const SYNCS: Scale = Scale { limps_at_ms: 100, is_grave_at_ms: 250, is_dire_at_ms: 1500 };
 /// A node that loses a twentieth of its packets has about four, which its wait seldom shows.
 const LIMPS_AT_LONG_STALLS: u32 = 3;
-/// The rest must carry what these shed. One zone of three may limp as a whole.
-const NODES_PER_SUSPECT: usize = 3;
 
 pub type Reports<'a> = BTreeMap<NodeId, &'a Observations>;
 /// For each node, its watchers and what they waited.
 type Testimony = BTreeMap<NodeId, Vec<(NodeId, PeerWaits)>>;
-/// For each node, the nodes that do not answer it.
-type Silences = BTreeMap<WholeNode, BTreeSet<WholeNode>>;
 
 #[derive(Clone, Copy)]
 pub struct Finding {
@@ -108,7 +106,7 @@ fn agreed(
 /// The nodes that answer none of their watchers, or not most of those that can call out at all.
 ///
 /// They limp however many they are. Otherwise their silence would count against their partners.
-fn unreached(view: &ClusterView, reports: &Reports) -> BTreeSet<NodeId> {
+pub fn unreached(view: &ClusterView, reports: &Reports) -> BTreeSet<NodeId> {
     #[derive(Default)]
     struct Watchers {
         answered: usize,
@@ -132,27 +130,25 @@ fn unreached(view: &ClusterView, reports: &Reports) -> BTreeSet<NodeId> {
     all.into_keys().filter(|id| reports.contains_key(id)).collect()
 }
 
-/// A node's disks share its links, so the word of any of them holds, about any disk that `counts`.
-pub fn silences(reports: &Reports, counts: impl Fn(NodeId) -> bool) -> Silences {
-    let mut silences = Silences::new();
-    for (id, report) in reports {
-        let silent = report.silent.iter().filter(|other| counts(**other));
-        for other in silent.filter(|other| other.is_apart_from(&[*id])) {
-            silences.entry(id.node()).or_default().insert(other.node());
-        }
-    }
-    silences
+/// The rest must carry what these shed. One zone of three may limp as a whole.
+pub fn most_suspects(nodes: usize) -> usize {
+    nodes.div_ceil(3)
 }
 
 /// `reports` are of the disks that still renew. One that has stopped is down, or soon will be.
-pub fn findings(view: &ClusterView, reports: &Reports) -> BTreeMap<NodeId, Finding> {
+pub fn findings(
+    view: &ClusterView,
+    reports: &Reports,
+    returns: &Returns,
+) -> BTreeMap<NodeId, Finding> {
     let testimony = testimony(reports);
-    let silences = silences(reports, |id| reports.contains_key(&id));
     let nodes = one_of_each_node(reports.keys().copied()).map(|id| (id, reports[&id]));
     let (storage, key_nodes) = nodes.partition(|(id, _)| view.is_storage(*id));
     let kinds: [Reports; 2] = [storage, key_nodes];
-    let mut findings =
-        kinds.iter().flat_map(|alike| findings_among(view, alike, &testimony, &silences)).collect();
+    let mut findings = kinds
+        .iter()
+        .flat_map(|alike| findings_among(view, alike, &testimony, reports, returns))
+        .collect();
     add_further_disks(view, reports, &mut findings);
     findings
 }
@@ -173,7 +169,7 @@ fn add_further_disks(
     for id in nodes.values().flat_map(|disks| &disks[1..]) {
         let of_node =
             findings.get(&nodes[&id.node()][0]).filter(|it| it.symptom != Symptom::SlowDisk);
-        let own = slow.get(id).filter(|_| suspects <= all.div_ceil(NODES_PER_SUSPECT));
+        let own = slow.get(id).filter(|_| suspects <= most_suspects(all));
         let own = own.map(|is_grave| Finding {
             symptom: Symptom::SlowDisk,
             blame: SYNCS.blame(*is_grave && are_few, syncs[id], reports[id]),
@@ -187,7 +183,8 @@ fn findings_among(
     view: &ClusterView,
     alike: &Reports,
     testimony: &Testimony,
-    silences: &Silences,
+    reports: &Reports,
+    returns: &Returns,
 ) -> BTreeMap<NodeId, Finding> {
     let zone = |id: &NodeId| &view.nodes[id].zone;
     let mut findings = BTreeMap::new();
@@ -212,7 +209,7 @@ fn findings_among(
         *is_dire |= syncs[&id] >= SYNCS.is_dire_at_ms;
         *blame = SYNCS.blame(is_grave, syncs[&id], alike[&id]).max(*blame);
     }
-    let most = alike.len().div_ceil(NODES_PER_SUSPECT);
+    let most = most_suspects(alike.len());
     let finding = Finding { symptom: Symptom::NoAnswers, blame: Blame::None, is_dire: true };
     let unreached = unreached(view, alike).into_iter().map(|id| (id, finding));
     if findings.len() > most {
@@ -223,7 +220,7 @@ fn findings_among(
     // A node with a slow disk still answers pings, so that explains no silence.
     let explained = findings.iter().filter(|(_, it)| it.symptom != Symptom::SlowDisk);
     let explained = explained.map(|(id, _)| id.node()).collect();
-    let ends = ends_of_broken_links(silences, &explained, most);
+    let ends = ends_of_broken_links(reports, returns, &explained, most);
     let cut_off = alike.keys().copied().filter(|id| ends.contains(&id.node())).collect();
     let stalling = often_stalled(view, agreed(alike, testimony, |it| it.long_stalls.into()));
     for (mut nodes, symptom) in [(cut_off, Symptom::BrokenLinks), (stalling, Symptom::LateAnswers)]
@@ -262,32 +259,4 @@ fn excuse_common_causes(
             finding.blame = Blame::None;
         }
     }
-}
-
-/// The nodes that have several broken links which no other node explains, or none if they are over
-/// `most`. Either end of a single link may be at fault, so that counts against neither.
-fn ends_of_broken_links(
-    silences: &Silences,
-    explained: &BTreeSet<WholeNode>,
-    most: usize,
-) -> Vec<WholeNode> {
-    let counts = |id: &WholeNode| !explained.contains(id);
-    let silent_to = |id: WholeNode| silences[&id].iter().copied().filter(counts);
-    let (mut ends, others): (Vec<_>, Vec<_>) = (silences.keys().copied().filter(counts))
-        .partition(|id| silent_to(*id).count() >= Observations::MANY_SILENT);
-    let mut links = BTreeMap::<_, BTreeSet<_>>::new();
-    for one in others {
-        for other in silent_to(one).filter(|other| !ends.contains(other)) {
-            links.entry(one).or_default().insert(other);
-            links.entry(other).or_default().insert(one);
-        }
-    }
-    while ends.len() <= most {
-        let worst = links.iter().map(|(id, others)| (others.len(), *id)).max();
-        let Some((2.., id)) = worst else { return ends };
-        links.remove(&id);
-        links.values_mut().for_each(|others| _ = others.remove(&id));
-        ends.push(id);
-    }
-    Vec::new()
 }

@@ -1,0 +1,93 @@
+//! Which marks there is room for.
+//!
+//! The others must carry what marked nodes shed, which may get them accused in turn. So a third of
+//! the nodes have a place at most, and a place changes hands slowly.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keyfall_proto::limping::{PeerWaits, Symptom};
+use keyfall_proto::view::{ClusterView, count_nodes};
+use keyfall_types::NodeId;
+
+use super::symptoms::{Finding, Reports, most_suspects, unreached};
+use super::{Case, RECOVERY};
+
+/// Each has places of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    KeyNode,
+    StorageNode,
+    /// Its node goes on serving.
+    SlowFurtherDisk,
+}
+
+impl Kind {
+    fn of(view: &ClusterView, id: NodeId, case: &Case) -> Self {
+        if !view.is_storage(id) {
+            Self::KeyNode
+        } else if id.is_further_disk() && case.limp.symptom == Symptom::SlowDisk {
+            Self::SlowFurtherDisk
+        } else {
+            Self::StorageNode
+        }
+    }
+
+    fn places(self, view: &ClusterView) -> usize {
+        let is_alike = |id: &NodeId| view.is_storage(*id) == (self != Self::KeyNode);
+        let up = view.nodes.keys().copied().filter(|id| view.is_up(*id));
+        most_suspects(count_nodes(up.filter(is_alike)))
+    }
+}
+
+/// The greatest claims get the places.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Claim {
+    /// It carries nothing in any case, so it is marked even if no place is left.
+    is_unreached: bool,
+    /// It is sick, or was marked only lately.
+    keeps_its_place: bool,
+    is_dire: bool,
+    is_marked: bool,
+    well_for: Reverse<Duration>,
+}
+
+/// Closes the cases for which there is no place. A node that is down needs none.
+pub fn allot(
+    view: &ClusterView,
+    reports: &Reports,
+    findings: &BTreeMap<NodeId, Finding>,
+    cases: &mut BTreeMap<NodeId, Case>,
+) {
+    let unreached = unreached(view, reports);
+    let probed = reports.values().flat_map(|report| &report.peers);
+    let answering = probed.filter(|(_, waits)| waits.wait_ms < PeerWaits::UNANSWERED);
+    let answering = BTreeSet::from_iter(answering.map(|(id, _)| id.node()));
+    let mut claims = BTreeMap::<_, Vec<_>>::new();
+    for (id, case) in cases.iter().filter(|(id, _)| view.is_up(**id)) {
+        let is_marked = view.condition(*id).limp.is_some();
+        // A new leader may not have heard from its watchers yet.
+        let was_unreached = is_marked && case.limp.symptom == Symptom::NoAnswers;
+        let claim = Claim {
+            is_unreached: unreached.contains(id)
+                || was_unreached && !answering.contains(&id.node()),
+            keeps_its_place: is_marked && (case.limp.is_sickness || case.age < RECOVERY),
+            is_dire: findings.get(id).is_some_and(|finding| finding.is_dire),
+            is_marked,
+            well_for: Reverse(case.well_for),
+        };
+        claims.entry(Kind::of(view, *id, case)).or_default().push((claim, *id));
+    }
+    for (kind, mut claims) in claims {
+        let (places, mut placed) = (kind.places(view), BTreeSet::new());
+        claims.sort_unstable();
+        for (claim, id) in claims.into_iter().rev() {
+            if claim.is_unreached || placed.len() < places {
+                placed.insert(id.node());
+            } else if !placed.contains(&id.node()) {
+                cases.remove(&id);
+            }
+        }
+    }
+}
