@@ -20,7 +20,7 @@ These twenty decisions matter most.
 9. [Retention follows a clock that cannot leap](steady-clock.md), so it can end late but never early.
 10. [Each volume has a superblock](superblocks.md) that says whose it is and how far it has come.
 11. [Each volume has one ledger of space](space-ledger.md), so that jobs and deletes go on when it is full.
-12. [A restore takes the latest orders from the storage nodes](restoring-the-registry.md), since no backup has them.
+12. [A restore takes the latest orders from the storage nodes](restoring-the-registry.md), since no backup has them. It is [as strict as the lost control](restore-is-as-strict.md), and [admits only restored hosts](restored-hosts.md).
 
 ## Speed and size
 

@@ -13,7 +13,7 @@ If too few other voters are up, `status` says so, and `node resume` keeps it.
 
 **Tests.** `a_voter_that_was_evicted_after_the_backup_is_evicted_again_though_it_was_restored` and `rule_14_a_voter_that_was_evicted_after_the_backup_holds_orders_back_until_it_is_out_or_kept`. Both failed with the fix switched off, and pass with it.
 
-## Open: it can fetch keys that were made after its eviction
+## It could fetch keys that were made after its eviction
 
 We had thought that it could fetch only the backup's keys, to which it had a right. But the operator may also restore a later backup's keys, and the storage nodes' views make those live. The voter then fetches them like any other, for as long as too few others are up to evict it.
 
@@ -29,4 +29,6 @@ We had thought that it could fetch only the backup's keys, to which it had a rig
 
 Control had said nothing of such a voter once it was out again. The question is stored with the lost orders, from format 7 on.
 
-**Tests.** `test_an_evicted_voter_gets_no_later_key_from_a_restored_control` is expected to fail, with and without an incident. It forces the order by restoring only one voter, so that control cannot evict the other. `test_a_rejoined_voter_is_named_until_an_operator_answers` and `an_evicted_voter_that_joins_a_restored_control_is_named_until_an_operator_decides` check the question.
+**The second fix.** Control now [admits only restored hosts](../restored-hosts.md) until it knows who has left. The mark and the question remain for an evicted voter that the operator has restored.
+
+**Tests.** `test_an_evicted_voter_gets_no_later_key_from_a_restored_control` was an expected failure, with and without an incident. It forces the order by restoring only one voter, so that control cannot evict the other. `test_a_rejoined_voter_is_named_until_an_operator_answers` and `an_evicted_voter_that_joins_a_restored_control_is_named_until_an_operator_decides` check the question.

@@ -15,4 +15,4 @@ External script: `repro/open/limits-removed_token_ends_restore_and_stays_admin`.
 **The second fix.** If the restorer gave up every disk that knew of a removal, the token worked again. The folder now [keeps the hashes that it removed](delivery-withdraws-no-token.md). Fresh hosts get them with their join tokens, and `backup restore` also reads the folder if the admin config is in it. The restored state has those tokens withdrawn. A key node that has the line also refuses the token while a control that lost the end of its log waits for the disks.
 `test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew` shows it.
 
-**Left.** A token that was removed through the API alone is in no folder. If the key nodes' files are lost too, and every disk that knew is given up, no record of the removal exists, so nothing can mend that. That case of the test is expected to fail.
+**The third fix.** A token that was removed through the API alone is in no folder, and the disks that knew may be given up. We had thought that nothing could mend that. Control now withdraws every token but the restorer's if it gives up a disk that has not answered. Doing so only when most disks are given up was not taken, since one disk may be the only one that was up. It costs adding those tokens again. That case of the test now passes, and so does `giving_up_a_disk_withdraws_every_token_but_the_restorers`.

@@ -17,4 +17,6 @@ A restore from an older backup than the newest, or after more jobs than that, ca
 
 `test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since` covers the versions beyond the latest 16.
 
-**Expected failure.** `test_a_restore_from_an_older_backup_lists_each_destroyed_version` restores the older of two backups. Of twenty versions, `key list` then lacks the second.
+**The second fix.** From format 8 the history keeps the versions that any backup lacks, and not only the newest. `test_a_restore_from_an_older_backup_lists_each_destroyed_version` shows it. A backup that is never updated costs up to 256 entries a tenant.
+
+**Expected failure.** `a_restore_lists_each_of_three_hundred_versions_that_were_destroyed_since`. A file beside the view, with no cap, would end it. That was not built.

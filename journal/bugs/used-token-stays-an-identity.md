@@ -27,4 +27,4 @@ A restored voter applies the pins from its start, so that such a host is not sen
 
 **Left.** A starting node has no pins. To refuse there needs a pin that is known to be current, and that needs a leader, which needs those calls. A lone voter that was starting did not answer a holder of a spent token in 60 s. An unused token is an identity by design.
 
-**Expected failure.** `test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup`. The backup cannot tell that token from the new one that a fresh host must bring. Storage nodes could, but they are heard only once the voters have started, and may be lost.
+**The fourth fix.** A backup cannot tell a token that was spent after it from the new one that a fresh host must bring. So a restored control [admits only restored hosts](../restored-hosts.md) until the storage nodes have told it, and then takes the voters' pins from them. `test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup` was an expected failure, and now also demands that the host is refused in the end.

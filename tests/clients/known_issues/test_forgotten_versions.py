@@ -1,4 +1,4 @@
-"""Destroyed key versions that a restore no longer lists."""
+"""Destroyed key versions that a restore must list."""
 
 from __future__ import annotations
 
@@ -8,12 +8,11 @@ from .lab import Lab
 from .scenes import acme
 from .test_procedures import back_up
 from .test_restores import restore_and_start
-from .verdicts import expect, open_bug, require
+from .verdicts import expect, require
 
 LATEST = 20  # The view's history keeps a tenant's latest 16 versions.
 
 
-@open_bug("restore-forgets-destroyed-key")
 @pytest.mark.time_limit(300)
 def test_a_restore_from_an_older_backup_lists_each_destroyed_version(lab: Lab) -> None:
     acme(lab)

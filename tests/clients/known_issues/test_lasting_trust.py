@@ -175,9 +175,7 @@ def test_one_delivery_withdraws_each_of_several_tokens(lab: Lab) -> None:
     expect(within(90, is_refused), "a key node that got no delivery accepts the viewer's token")
 
 
-@pytest.mark.parametrize(
-    "folder_knows", [True, pytest.param(False, marks=open_bug("removed-token-ends-restore"))]
-)
+@pytest.mark.parametrize("folder_knows", [True, False])
 def test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew(
     lab: Lab, folder_knows: bool
 ) -> None:

@@ -10,14 +10,14 @@ from .lab import STORAGE, VOTERS, Lab
 from .scenes import problems
 from .test_former_key_nodes import evict
 from .test_procedures import back_up
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 REJOINED = "evicted-node-rejoined"
 REPORT_THEFT = ("incident", "open", "--key-node", "key-3", "--yes")
 
 
-def rejoin_beside_a_later_key(lab: Lab, is_stolen: bool) -> str:
-    """Returns that key's fingerprint. key-2 is left down, so control cannot evict key-3 yet."""
+def restore_beside_a_later_key(lab: Lab, is_stolen: bool, restored: tuple[str, ...]) -> str:
+    """Returns that key's fingerprint. Only key-1 runs, so control could not evict a voter yet."""
     lab.found()
     lab.bucket("acme")
     lab.settle()
@@ -28,10 +28,11 @@ def rejoin_beside_a_later_key(lab: Lab, is_stolen: bool) -> str:
     later = str(lab.admin("key", "list", "acme")[1]["fingerprint"])
     new = back_up(lab, "new")
     lab.dev("down")
-    for name in VOTERS[:2]:
+    for name in {*VOTERS[:2], *restored}:
         shutil.rmtree(lab.data(name))
-    for folder, *options in ((old, "--control"), (new,)):
-        node = ("--node", lab.config("key-1"), "--backup-key", folder.with_suffix(".key"))
+    steps = [(name, old, ["--control"]) for name in restored] + [("key-1", new, [])]
+    for name, folder, options in steps:
+        node = ("--node", lab.config(name), "--backup-key", folder.with_suffix(".key"))
         lab.order("backup", "restore", folder, *options, *node)
     lab.dev("start", "key-1", "--no-wait")
 
@@ -39,30 +40,32 @@ def rejoin_beside_a_later_key(lab: Lab, is_stolen: bool) -> str:
         lab.attempt("node", "skip-recovery", "key-1", "--yes")
         return bool(lab.member("key-1")["up"])
 
-    def has_joined() -> bool:
-        if not lab.process("key-3")["pid"]:  # It first sets its state aside, and exits.
-            lab.dev("start", "key-3", "--no-wait")
-        return bool(lab.member("key-3")["up"])
-
     require(within(60, is_founded), "control was not restored")
-    require(within(60, has_joined), "the evicted voter did not join")
-    for name in STORAGE:
-        lab.dev("start", name, "--no-wait")
-    require(within(45, lambda: "evicted-voter" in problems(lab)), "control has not heard of it")
     return later
 
 
-@open_bug("evicted-voter-returns-during-restore")
 @pytest.mark.time_limit(300)
 @pytest.mark.parametrize("is_stolen", [False, True])
 def test_an_evicted_voter_gets_no_later_key_from_a_restored_control(
     lab: Lab, is_stolen: bool
 ) -> None:
-    later = rejoin_beside_a_later_key(lab, is_stolen)
+    later = restore_beside_a_later_key(lab, is_stolen, ("key-1",))
 
-    has_key = within(45, lambda: any(lab.data("key-3").glob(f"keys/*{later}*")))
+    def has_asked() -> bool:
+        if not lab.process("key-3")["pid"]:  # It first sets its state aside, and exits.
+            lab.dev("start", "key-3", "--no-wait")
+        return bool(lab.member("key-3")["up"]) or "not on this host" in lab.log("key-3")
 
-    expect(not has_key, "it has a key that was made after its eviction")
+    require(within(60, has_asked), "the evicted voter did not ask to join")
+    for name in STORAGE:
+        lab.dev("start", name, "--no-wait")
+
+    def has_key() -> bool:
+        return any(lab.data("key-3").glob(f"keys/*{later}*"))
+
+    is_out = within(45, lambda: has_key() or lab.member("key-3")["state"] == "evicted")
+    expect(not within(5, has_key), "it has a key that was made after its eviction")
+    expect(is_out and REJOINED not in problems(lab), "it has been a member again")
 
 
 @pytest.mark.time_limit(300)
@@ -70,7 +73,12 @@ def test_an_evicted_voter_gets_no_later_key_from_a_restored_control(
 def test_a_rejoined_voter_is_named_until_an_operator_answers(
     lab: Lab, answer: tuple[str, ...]
 ) -> None:
-    rejoin_beside_a_later_key(lab, is_stolen=False)
+    restore_beside_a_later_key(lab, is_stolen=False, restored=("key-1", "key-3"))
+    lab.dev("start", "key-3", "--no-wait")
+    require(within(60, lambda: lab.member("key-3")["up"]), "the evicted voter did not join")
+    for name in STORAGE:
+        lab.dev("start", name, "--no-wait")
+    require(within(45, lambda: "evicted-voter" in problems(lab)), "control has not heard of it")
     lab.dev("start", "key-2")
     require(within(60, lambda: lab.member("key-3")["state"] == "evicted"), "it was not evicted")
     require(within(45, lambda: lab.order("key", "rotate", "acme")), "orders are still refused")

@@ -58,23 +58,38 @@ def test_a_version_that_was_destroyed_since_the_backup_stays_listed(lab: Lab) ->
     expect(2 in versions, f"the versions are {versions}")
 
 
-@open_bug("older-backup-wins")
 def test_a_newer_backup_counts_though_its_voter_is_down_at_skip_recovery(lab: Lab) -> None:
     acme(lab, 1)
     older = back_up(lab, "older")
     lab.order("reprotect", "acme", "--yes", "--without-backup")
-    restore(lab, older, older, back_up(lab, "newer"))
+    newer = back_up(lab, "newer")
+    restore(lab, older, older, newer)
     for name in (*VOTERS[:2], *STORAGE):
         lab.dev("start", name, "--no-wait")
     insist(lab, "node", "skip-recovery", "key-1", "--yes")
     insist(lab, "settings", "list")
 
-    lab.dev("up")
+    lab.dev("start", "key-3", "--no-wait")
 
-    insist(lab, "certificate", "list")
-    # A restored control may certify the destruction again, but has lost the job's list.
-    listing = lab.attempt("exposure", "acme", "--serial", "1")
-    expect(listing.returncode == 0, listing.stderr, sign="certificate" in listing.stderr)
+    expect(within(45, lambda: "from an older backup" in lab.log("key-3")), "nobody is told")
+    expect(not lab.member("key-3")["up"], "it has dropped its backup, and joined")
+    restore_and_start(lab, newer)
+    insist(lab, "exposure", "acme", "--serial", "1")
+
+
+def test_the_audit_is_archived_again_after_a_restore_from_before_the_archive(lab: Lab) -> None:
+    acme(lab, 1)
+    backup, folder = back_up(lab, "backup"), lab.scratch / "archive"
+    archive = ("audit", "archive", folder, "--node", lab.config("key-1"), "--yes")
+    lost = lab.admin("access-key", "add", "acme")["access_key"]
+    lab.order(*archive)
+    restore_and_start(lab, backup)
+    later = lab.admin("access-key", "add", "acme")["access_key"]
+
+    expect(within(30, lambda: not lab.attempt(*archive).returncode), "it cannot be archived")
+
+    archived = lab.order("audit", "list", "--archive", folder)
+    expect(lost in archived and later in archived, "the archive lacks an entry")
 
 
 def test_a_restore_does_not_make_a_missing_volume_erased(lab: Lab) -> None:
@@ -235,3 +250,23 @@ def test_a_job_ends_though_two_copies_of_a_chunk_are_under_a_lost_key(lab: Lab) 
     require(within(30, lambda: bucket.must("GET", "0")), "the object does not read")
     is_proven = within(10, lambda: lab.admin("status", "acme")["phase"] in ("proven", "done"))
     expect(is_proven, "the job gets no proof", sign="too-few-copies" in lab.blockers("acme"))
+
+
+@open_bug("restore-beside-dead-node-stops-ranges")
+def test_a_restore_beside_a_dead_storage_node_serves(lab: Lab) -> None:
+    lab.found(zones="abcde")
+    lab.bucket("acme").store(1)
+    lab.settle()
+    backup = back_up(lab, "backup")
+    lab.kill("storage-5")
+    restore(lab, backup, backup, backup)
+    for name in (*VOTERS, *STORAGE, "storage-4"):
+        lab.dev("start", name, "--no-wait")
+
+    insist(lab, "node", "resume", "storage-5")
+
+    require(within(60, lambda: lab.member("storage-1")["up"]), "the storage nodes did not start")
+    require(within(60, lambda: lab.member("storage-4")["up"]), "the storage nodes did not start")
+    has_waited = within(60, lambda: "no-quorum" in problems(lab))
+    is_stuck = has_waited and not within(20, lambda: "no-quorum" not in problems(lab))
+    expect(not is_stuck, "ranges have no leader")

@@ -8,7 +8,7 @@ import pytest
 
 from .lab import STORAGE, VOTERS, Lab
 from .test_procedures import back_up, restore
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 @pytest.mark.time_limit(300)
@@ -72,7 +72,6 @@ def test_a_restore_on_fresh_hosts_refuses_spent_tokens_and_takes_new_ones(lab: L
     expect(within(30, lambda: bucket.must("GET", "kept").body == b"bytes"), "the object differs")
 
 
-@open_bug("used-token-stays-an-identity")
 @pytest.mark.time_limit(300)
 def test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup(lab: Lab) -> None:
     lab.found()
@@ -85,7 +84,7 @@ def test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup(lab:
     lab.up()
     lab.order("join", token, "--dir", other)
     restore(lab, backup, backup, backup)
-    # The storage nodes know that the token is spent, so they stay down.
+    # The storage nodes know that the token is spent, so they start last.
     for name in VOTERS[:2]:
         lab.dev("start", name, "--no-wait")
 
@@ -93,6 +92,11 @@ def test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup(lab:
         return any(other.glob(f"data/keys/*{fingerprint}*"))
 
     with lab.serving(other / "keyfall.toml") as node:
-        within(90, lambda: node.poll() is not None or has_key())
+        require(within(90, lambda: lab.member("key-1")["up"]), "control was not restored")
+        within(10, has_key)
+        for name in STORAGE:
+            lab.dev("start", name, "--no-wait")
+        has_ended = within(60, lambda: node.poll() is not None or has_key())
 
     expect(not has_key(), "the other host has the tenant's key")
+    expect(has_ended, "the other host was not refused")

@@ -135,7 +135,7 @@ impl Shared {
             self.finder().net().add_joined(changes(&old.nodes, &view.nodes).map(|(id, _)| *id));
             self.finder().set_voters(view.key_voters().collect());
         }
-        if !old.pins.ptr_eq(&view.pins) {
+        if crate::have_other_pins(&old, &view) {
             crate::take_pins(self.finder().net(), &view);
         }
         for (id, _) in changes(&old.conditions, &view.conditions) {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use keyfall_net::Net;
-use keyfall_net::pki::{HostProof, Identity, Signature};
+use keyfall_net::pki::{HostProof, Identity, Pin, Signature};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::lease::{PinHost, REGISTERS, TokenUse, host_challenge};
 use keyfall_proto::view::ClusterView;
+use keyfall_types::Timestamp;
 use tokio::time::sleep;
 
 use crate::member::{CALL_PATIENCE, Shared};
@@ -23,7 +24,19 @@ pub(crate) fn show(net: &Net, number: u64) -> (Option<Signature>, TokenUse, Host
 
 /// From then on `net` refuses the tokens that `view` knows to be spent.
 pub fn take_pins(net: &Net, view: &ClusterView) {
-    net.set_pins(view.revision, view.pins.iter().map(|(id, pin)| (*id, pin.clone())));
+    let pins = view.pins.iter().map(|(id, pin)| {
+        // A restored control does not know yet which tokens are spent. So a node that has started
+        // under it is believed only on that host.
+        let is_fixed = view.restoration.restorer.is_some() && !pin.may_be_outdated;
+        let pinned_at = if is_fixed { Timestamp(u64::MAX) } else { pin.pinned_at };
+        (*id, Pin { pinned_at, ..pin.clone() })
+    });
+    net.set_pins(view.revision, pins);
+}
+
+/// Whether [`take_pins`] may give another result for one view than for the other.
+pub fn have_other_pins(one: &ClusterView, other: &ClusterView) -> bool {
+    !one.pins.ptr_eq(&other.pins) || one.restoration.restorer != other.restoration.restorer
 }
 
 impl Shared {

@@ -42,7 +42,7 @@ pub use disks::{DiskState, Disks};
 pub use fake::FakeHandle;
 pub use fences::FenceKeeper;
 pub use foreground::ForegroundLatency;
-pub use host::take_pins;
+pub use host::{have_other_pins, take_pins};
 pub use member::Member;
 pub use memory::{FindTraces, KeyTraces, Memory, ReadMemory, Traces};
 pub use square::{Square, SquareCache};

@@ -87,7 +87,7 @@ impl Node {
                 )
             }
             Ok(Some(NoVote::Unfounded { awaited, is_restored: true })) => format!(
-                "it has a restored backup, whose voters include {}. Restore and start those too. If they \
+                "it has a restored backup, whose voters include {}. Restore those too, with the same admin token, and start them. If they \
                  have left the cluster since, or are lost with their disks, run {skip}",
                 awaited.join(", ")
             ),

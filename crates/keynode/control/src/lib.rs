@@ -25,5 +25,5 @@ mod tally;
 
 pub use driver::{
     Control, ControlConfig, StartError, begin_restore, refuse_orders_until_open, salvage,
-    stage_restore, staged_cluster,
+    stage_restore, stage_restorer, staged_cluster,
 };

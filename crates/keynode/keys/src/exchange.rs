@@ -115,7 +115,11 @@ impl KeyRing {
         }
         let (dead, wanted): (Vec<_>, Vec<_>) =
             asked.names.into_iter().partition(|name| roster.is_dead(name));
-        let held = |name| Some((name, self.get(&name)?.material.clone()));
+        // Any other may have left since the backup (rule 14). It is answered all the same, since a
+        // restored voter that lacks a key must be able to vote before it has started.
+        let is_admitted =
+            self.0.state.read().admitted.as_ref().is_none_or(|it| it.contains(&caller));
+        let held = |name| Some((name, self.get(&name).filter(|_| is_admitted)?.material.clone()));
         Some(Fetched {
             keys: wanted.into_iter().filter_map(held).collect(),
             newer_roster: (!dead.is_empty() && roster.revision > asked.revision)

@@ -86,6 +86,8 @@ pub(crate) struct State {
     /// those that are abandoned.
     /// Not in the roster, since a saved one may be newer than any view until there is a leader.
     pub excused: BTreeSet<NodeId>,
+    /// While a restored control waits for the disks, the key nodes that it has let start.
+    pub admitted: Option<BTreeSet<NodeId>>,
     /// The voters that an order has abandoned which control has yet to commit.
     pub abandoned: BTreeSet<NodeId>,
 }
@@ -185,7 +187,6 @@ impl KeyRing {
         self.spawn(async move {
             while views.changed().await.is_ok() {
                 let view = views.borrow_and_update().clone();
-                ring.note_starts(&view);
                 let same = view.tenants.ptr_eq(&seen.tenants)
                     && view.credential_key == seen.credential_key
                     && view.cluster_keys == seen.cluster_keys
@@ -194,6 +195,8 @@ impl KeyRing {
                 if !same {
                     ring.adopt(Roster::of(&view));
                 }
+                // Last, since a view that ends a restore's wait may also evict a node.
+                ring.note_starts(&view);
                 seen = view;
             }
         });
@@ -202,8 +205,13 @@ impl KeyRing {
     fn note_starts(&self, view: &ClusterView) {
         let is_excused = |id: &NodeId| view.nodes[id].start == Start(0) || view.is_abandoned(*id);
         let excused = view.key_voters().filter(is_excused).collect();
-        if self.0.state.read().excused != excused {
-            self.change(|state| state.excused = excused);
+        let admitted = view.restoration.restorer.as_ref().map(|_| {
+            let running = view.key_nodes().filter(|(_, node)| node.up).map(|(id, _)| id);
+            view.key_voters().filter(|id| view.nodes[id].start > Start(0)).chain(running).collect()
+        });
+        let is_news = |state: &State| state.excused != excused || state.admitted != admitted;
+        if is_news(&self.0.state.read()) {
+            self.change(|state| (state.excused, state.admitted) = (excused, admitted));
             self.0.changed.notify_one();
         }
     }

@@ -49,12 +49,21 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
     names.tenants = earlier.tenants.into_iter().chain(names.tenants).collect();
     keyfall_disk::replace(&dir.join(ARCHIVE_NAMES_FILE), &serde_json::to_vec(&names)?)?;
 
-    let archive = Archive::open(&dir)?;
+    let (archive, own_heads) = (Archive::open(&dir)?, heads_in(&config.data_dir));
     let recorded: Vec<ChainHead> = api.get("/audit/archived").await?;
     if let Some(problem) = archive.check(&recorded).first() {
         bail!("{problem}; nothing was erased, so give another folder");
     }
     let mut heads = archive.heads();
+    for head in &mut heads {
+        // A restore can leave the voters only the start of a chain. The folder keeps all of it.
+        if !recorded.contains(head)
+            && let Some(own) = own_heads.iter().find(|it| it.chain == head.chain)
+            && (1..head.entries).contains(&own.entries)
+        {
+            head.clone_from(own);
+        }
+    }
     heads.retain(|ChainHead { chain, .. }| {
         // A damaged chain stays on the key nodes as evidence. The others go, since the disk may be filling.
         let is_sound = problems.iter().all(|problem| problem.chain != *chain);
@@ -89,6 +98,11 @@ pub async fn run(args: Args, session: &Session) -> Result<()> {
              them. Keep a second copy of that folder."
         )
     })
+}
+
+/// Empty if the voter erases a chain just as it is read. A repeat of the command then finds them.
+fn heads_in(data_dir: &Path) -> Vec<ChainHead> {
+    Archive::open(data_dir).map(|own| own.heads()).unwrap_or_default()
 }
 
 /// Locks the folder. Otherwise this run would take the unfinished writes of another, or of a backup, for damage.

@@ -396,7 +396,8 @@ async fn restore(places: &Places, control: bool, session: &Session) -> Result<()
     let _claim = claim_for_restore(&config, control, Some(&backup)).await?;
     if let Some(tokens) = config.admin.tokens.as_ref().filter(|_| control) {
         withdraw_tokens(&mut backup, tokens, session)?;
-        name_restorer(&mut backup, tokens, session)?;
+        let token = name_restorer(&mut backup, tokens, session)?;
+        keyfall_control::stage_restorer(&disk, token.trim())?;
     }
     if control {
         keyfall_control::begin_restore(&disk, &backup)?;
@@ -494,7 +495,8 @@ fn withdraw_tokens(Backup(state): &mut Backup, file: &Path, session: &Session) -
 }
 
 /// Whoever has the backup key vouches for one token, which may then give up disks, or confirm the others.
-fn name_restorer(Backup(state): &mut Backup, file: &Path, session: &Session) -> Result<()> {
+/// Returns that token.
+fn name_restorer(Backup(state): &mut Backup, file: &Path, session: &Session) -> Result<String> {
     let path = session.config.as_ref().ok_or_else(|| {
         exit::usage(
             "after this restore only your own admin token will work at first; \
@@ -522,7 +524,7 @@ fn name_restorer(Backup(state): &mut Backup, file: &Path, session: &Session) -> 
     state.view.restoration.confirmer =
         entry.clone().filter(|_| state.recovery.may_need_confirmation(&state.view));
     state.view.restoration.restorer = entry;
-    Ok(())
+    Ok(config.token.to_string())
 }
 
 fn lacking_keys(keys: &[KeyName]) -> Option<String> {

@@ -106,6 +106,7 @@ impl Service {
         self.replica.with(|state| state.view.check_release(reads))?;
         self.await_migration(peer.node, reads).await?;
         let request = self.check_join_token(peer, request).await?;
+        self.check_restored(peer.node, &request).await?;
         self.refuse_twin(peer.node, &request).await?;
         self.hear(peer.node, &request).await?;
         match self.propose(Command::Register(peer.node, request)).await? {

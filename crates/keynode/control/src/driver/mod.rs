@@ -36,6 +36,7 @@ mod refusals;
 mod relay;
 mod replica;
 mod restore;
+mod restored_hosts;
 mod searches;
 mod service;
 mod shared_counts;
@@ -68,6 +69,8 @@ use self::founding::Offer;
 pub use self::overrides::refuse_orders_until_open;
 use self::restore::Staged;
 pub use self::restore::{begin_restore, salvage, stage_restore, staged_cluster};
+use self::restored_hosts::Voucher;
+pub use self::restored_hosts::stage_restorer;
 use self::service::Service;
 use self::voters::IsVoter;
 use crate::state::check_genesis;
@@ -94,6 +97,12 @@ pub enum StartError {
     Damaged(String),
     #[error("the cluster cannot be founded: {0}")]
     Genesis(String),
+    #[error(
+        "control was restored from an older backup than this node's, and lacks the certificates in \
+         between. To keep those, restore every key node again from this node's backup. Otherwise \
+         empty this node's data directory, restore that backup without --control, and start it"
+    )]
+    NewerBackup,
     #[error(transparent)]
     Join(#[from] JoinError),
 }
@@ -112,6 +121,7 @@ struct Shared {
     applicant: Applicant,
     directories: Directories,
     staged: Option<Arc<Staged>>,
+    voucher: Option<Voucher>,
     views: watch::Sender<Arc<ClusterView>>,
     failure: watch::Sender<Option<String>>,
     stopped: CancellationToken,
@@ -135,6 +145,7 @@ impl Control {
                 state.members.pins_if_restored(&state.view, Timestamp::now()),
             );
         }
+        let voucher = Voucher::load(&net, &config.member.disk, staged.as_deref()).await?;
         config.genesis = staged.as_deref().map(Staged::founders).or(config.genesis);
         Offer::new(net.me(), config.genesis.as_ref(), staged.as_deref()).tell(&net);
         let mut applicant = Applicant::new(net.clone(), config.member.clone()).await?;
@@ -149,8 +160,17 @@ impl Control {
         let first = staged.as_ref().map_or(Incarnation::FIRST, |_| Staged::draw_incarnation());
         let has_peers = config.member.key_nodes.iter().any(|(id, _)| *id != net.me());
         let (views, failure, stopped) = Default::default();
-        let mut shared =
-            Shared { net, config, applicant, directories, staged, views, failure, stopped };
+        let mut shared = Shared {
+            net,
+            config,
+            applicant,
+            directories,
+            staged,
+            voucher,
+            views,
+            failure,
+            stopped,
+        };
         let opened = match Service::open(&shared, found.unwrap_or(first)).await {
             Err(OpenError::Corrupt(why)) if has_peers => {
                 tracing::error!(
@@ -289,7 +309,7 @@ impl Shared {
             view.former_key_nodes().for_each(|id| self.net.set_evicted(id, true));
             keyfall_member::take_pins(&self.net, &view);
             let is_news = |next: &Arc<ClusterView>| {
-                !next.nodes.ptr_eq(&view.nodes) || !next.pins.ptr_eq(&view.pins)
+                !next.nodes.ptr_eq(&view.nodes) || keyfall_member::have_other_pins(next, &view)
             };
             _ = views.wait_for(is_news).await;
         }

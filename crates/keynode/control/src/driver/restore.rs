@@ -100,7 +100,11 @@ impl Staged {
         let discard = move || {
             // A directory that is in use names its cluster itself, so this file is never read again.
             _ = folder.remove(BEGUN);
-            folder.remove(STAGED).and_then(|()| folder.sync_dir())
+            folder.remove(STAGED)?;
+            match folder.remove(super::restored_hosts::SECRET) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+                _ => folder.sync_dir(),
+            }
         };
         disk.run(Queue::Writes, discard).await
     }

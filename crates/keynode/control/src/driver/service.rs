@@ -45,6 +45,8 @@ pub(super) struct Service {
     pub founding_wait: watch::Sender<Option<keyfall_proto::operator::NoVote>>,
     /// The backup that this node was given to found control from.
     pub staged: Option<Arc<super::restore::Staged>>,
+    /// Present if a backup was ever restored to this data directory.
+    pub voucher: Option<super::restored_hosts::Voucher>,
     /// An operator has ordered this node not to wait for the other voters of its backup.
     pub founds_alone: CancellationToken,
     pub overrides: Arc<Overrides>,
@@ -191,6 +193,7 @@ impl Service {
             stopped,
             founding_wait: Default::default(),
             staged: shared.staged.clone(),
+            voucher: shared.voucher.clone(),
             founds_alone: Default::default(),
             overrides,
             renewals,

@@ -16,9 +16,11 @@ use keyfall_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::StartError;
 use super::eras::{WhichEra, era_of};
 use super::founding::{Candidate, Offer, Step, WhichBackup, next_step};
 use super::restore::Staged;
+use super::restored_hosts::passes_over;
 use super::service::{GROUP, Service, redirect};
 use crate::state::{CLUSTER_ACTOR, Command, Era, Without};
 
@@ -60,6 +62,7 @@ fn is_wanted(view: &ClusterView, replica: &ReplicaId) -> bool {
 
 impl Service {
     pub fn serve_peers(self: &Arc<Self>) {
+        self.serve_voucher();
         self.handle(|service, _, IsFounded| async move {
             service.was_registered
                 || service.founds_alone.is_cancelled() && service.group().is_ok()
@@ -90,7 +93,7 @@ impl Service {
         genesis: &Genesis,
         configured: &[(NodeId, String)],
         staged: Option<&Staged>,
-    ) -> io::Result<()> {
+    ) -> Result<(), StartError> {
         let (is_restored, restored_era) = (staged.is_some(), staged.and_then(Staged::era));
         let voters = genesis.nodes.iter().filter(|node| node.kind == NodeKind::KeyVoter);
         let voters: BTreeMap<_, _> = voters.map(|node| (node.id, &node.name)).collect();
@@ -105,10 +108,17 @@ impl Service {
         let offer = Offer::new(me, Some(genesis), staged);
         let members = loop {
             let ask = async |id: &NodeId| Some((*id, self.ask_candidate(*id, restored_era).await?));
-            let heard: BTreeMap<_, _> =
+            let mut heard: BTreeMap<_, _> =
                 join_all(asked.iter().map(ask)).await.into_iter().flatten().collect();
+            let mut awaited = founders.clone();
+            if let Some(staged) = staged.filter(|_| self.voucher.is_some()) {
+                let strangers = self.strangers(&heard, &asked, founders.len(), staged).await?;
+                // Such a node may be right, so it is waited for as if it were silent.
+                heard.retain(|id, _| !strangers.contains(id));
+                awaited.extend(strangers);
+            }
             offer.after_hearing(&heard).tell(&self.net);
-            let step = next_step(me, &founders, &heard);
+            let step = next_step(me, &awaited, &heard);
             match step {
                 Step::Wait | Step::WaitForOneBackup => {}
                 Step::Join => break Vec::new(),
@@ -122,8 +132,9 @@ impl Service {
                     break vec![ReplicaId::founder(me, self.incarnation)];
                 }
             }
-            let silent = voters.iter().filter(|(id, _)| !heard.contains_key(id));
-            let awaited = silent.map(|(_, name)| name.to_string()).collect();
+            let silent = awaited.iter().filter(|id| !heard.contains_key(id));
+            let name = |id| voters.get(id).map_or(format!("node {id}"), |name| name.to_string());
+            let awaited = silent.map(name).collect();
             self.founding_wait.send_replace(Some(match step {
                 Step::WaitForOneBackup => NoVote::BackupsDiffer,
                 _ => NoVote::Unfounded { awaited, is_restored },
@@ -137,6 +148,36 @@ impl Service {
         }
         self.founding_wait.send_replace(None);
         Ok(())
+    }
+
+    /// Those of `heard` that claim to have a backup or to run control, and were not restored with this
+    /// node's token. Any of them may be stolen. But as many as most of the founders are believed
+    /// that control runs.
+    async fn strangers(
+        &self,
+        heard: &BTreeMap<NodeId, Candidate>,
+        asked: &BTreeSet<NodeId>,
+        founders: usize,
+        staged: &Staged,
+    ) -> Result<BTreeSet<NodeId>, StartError> {
+        let (mut strangers, mut running) = (BTreeSet::new(), Vec::new());
+        for (id, it) in heard.iter().filter(|(_, it)| it.is_founded || it.offer.backup.is_some()) {
+            match self.ask_if_restored(*id).await {
+                Some(host) => running.extend(it.is_founded.then_some(host)),
+                None => _ = strangers.insert(*id),
+            }
+        }
+        if passes_over(&running, staged.progress()) {
+            return Err(StartError::NewerBackup);
+        }
+        if strangers.iter().any(|id| heard[id].is_founded) {
+            let ask = |id: &NodeId| self.net.call(*id, IsFounded, ASK_TIMEOUT);
+            let answers = join_all(asked.iter().map(ask)).await;
+            if answers.iter().filter(|it| **it == Ok(true)).count() * 2 > founders {
+                strangers.retain(|id| !heard[id].is_founded);
+            }
+        }
+        Ok(strangers)
     }
 
     /// `None` if the node is silent.

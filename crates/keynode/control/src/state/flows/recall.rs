@@ -12,7 +12,7 @@ use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
 
 use crate::state::audit::About;
 use crate::state::context::cx;
-use crate::state::{CLUSTER_ACTOR, Command, Era, MemoryPiece, Reason, State, check_name};
+use crate::state::{CLUSTER_ACTOR, Command, Era, MemoryPiece, Reason, State, access, check_name};
 
 impl State {
     /// `None` until the cluster is founded.
@@ -120,7 +120,20 @@ impl State {
         if let Some(newest) = tally.newest {
             self.jump_past(newest);
         }
+        let restorer = self.view.restoration.restorer.clone();
         self.recovery.end_waits(&mut self.view, &mut self.clock, &self.members, tally);
+        if restorer.is_some()
+            && !self.view.awaits_disks()
+            && self.recovery.has_given_up_a_disk(&self.view)
+            && self.format() >= FormatVersion::V8
+        {
+            for (name, token) in self.view.admins.clone() {
+                if token.is_some() && token != restorer {
+                    let why = "since a disk that was given up may know of its removal";
+                    access::withdraw_admin(cx!(self), &name, why);
+                }
+            }
+        }
     }
 
     /// Refuses what has to wait, and notes what an order decides. True if nothing is left to do.

@@ -13,7 +13,7 @@ use crate::state::{Backups, Destroyed};
 /// The view keeps the history of this many latest versions, destroyed ones too. A restore from a
 /// backup that has such a version certifies it again.
 const LATEST_VERSIONS: usize = 16;
-/// The view also keeps this many destroyed versions that the newest backup lacks. Every node stores
+/// The view also keeps this many destroyed versions that some backup lacks. Every node stores
 /// the view, so they are bounded.
 const VERSIONS_SINCE_BACKUP: usize = 256;
 const UNKNOWN_ACTOR: &str = "unknown";
@@ -47,8 +47,12 @@ impl Keys {
         let latest = versions.keys().rev().take(LATEST_VERSIONS).copied();
         let backup = backups.newest_backup();
         let has_backup = backup > Revision(0) && view.format >= FormatVersion::V6;
-        let unsaved =
-            versions.iter().rev().take_while(|(_, it)| has_backup && it.created_revision > backup);
+        let is_unsaved = |made| match view.format >= FormatVersion::V8 {
+            true => !backups.all_have(made),
+            false => made > backup,
+        };
+        let unsaved = versions.iter().rev();
+        let unsaved = unsaved.take_while(|(_, it)| has_backup && is_unsaved(it.created_revision));
         let unsaved =
             unsaved.filter(|(_, it)| it.destroyed_at.is_some()).map(|(version, _)| *version);
         let kept = latest.chain(unsaved.take(VERSIONS_SINCE_BACKUP));

@@ -3,7 +3,7 @@
 use keyfall_net::pki::{Pin, Shown};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::lease::TokenUse;
-use keyfall_proto::view::{ClusterView, NodeKind};
+use keyfall_proto::view::{ClusterView, Node, NodeKind};
 use keyfall_types::{FormatVersion, NodeId, Start, Timestamp};
 
 use super::Members;
@@ -112,7 +112,10 @@ impl Members {
         id: NodeId,
         later: Option<&Pin>,
     ) {
-        let Some(later) = later.filter(|_| view.nodes[&id].kind != NodeKind::KeyVoter) else {
+        // A voter that has started is on the host that it was restored on.
+        let Node { kind, start, .. } = view.nodes[&id];
+        let is_unstarted = start == Start(0) && view.format >= FormatVersion::V8;
+        let Some(later) = later.filter(|_| kind != NodeKind::KeyVoter || is_unstarted) else {
             return;
         };
         let earlier = view.pins.insert(id, Pin { may_be_outdated: true, ..later.clone() });

@@ -110,6 +110,10 @@ impl Members {
         if later.nodes[&id].kind == NodeKind::KeyVoter && !recovery.recalls_lost_end() {
             let spent = later.pins.get(&id).into_iter().flat_map(|pin| &pin.used_tokens);
             spent.for_each(|deadline| tokens.note_spent(*deadline));
+            if let Some(mut pin) = cx.view.pins.get(&id).cloned() {
+                pin.used_tokens.extend(tokens.deadlines());
+                cx.view.pins.insert(id, pin);
+            }
             // The backup lacks this voter, so it has joined as a new one. But it had another disk.
             if later.nodes[&id].start > Start(0) && Some(*added_at) > recovery.restored_revision() {
                 disk_replaced.get_or_insert(cx.view.next_revision());

@@ -60,6 +60,23 @@ impl Recovery {
         kind == NodeKind::KeyVoter || !self.is_gathering() || is_to_be_listed
     }
 
+    /// Whether a disk may yet show that a key node has left, or that its join token is spent.
+    pub fn admits_only_restored_hosts(&self, view: &ClusterView) -> bool {
+        let is_unheard = |it: &Recall| it.is_gathering || !it.awaited.is_empty();
+        view.restoration.restorer.is_some()
+            && self.recall.as_ref().is_some_and(is_unheard)
+            && !self.awaits_confirmation()
+    }
+
+    /// Whether an operator has given up a disk that has not answered since.
+    pub(in crate::state) fn has_given_up_a_disk(&self, view: &ClusterView) -> bool {
+        let is_unheard = |recall: &Recall, id: &NodeId| {
+            let has_had_disk = view.nodes[id].start > Start(0);
+            has_had_disk && recall.answers.get(id).is_none_or(|(_, disk)| *disk == NO_DISK)
+        };
+        self.recall.iter().any(|it| it.given_up.iter().any(|id| is_unheard(it, id)))
+    }
+
     /// No node starts under an earlier control than its disk has seen.
     pub fn check_era(&self, clock: &Clock, request: &Register) -> ControlResult<()> {
         if !self.lets_start(request.kind) {

@@ -345,7 +345,7 @@ impl Recovery {
     }
 
     /// The revision of the restored backup. Whatever a disk adds was made after it.
-    pub(super) fn restored_revision(&self) -> Option<Revision> {
+    pub fn restored_revision(&self) -> Option<Revision> {
         self.recall.as_ref().map(|recall| recall.backup)
     }
 

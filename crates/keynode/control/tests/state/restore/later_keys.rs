@@ -97,3 +97,25 @@ fn a_disk_that_registered_before_format_4_brings_its_clock_though_it_notes_no_er
     world.state.resume_clock(era, reading);
     assert_eq!((era, world.state.clock.steady_now()), (Start(0), reading));
 }
+
+#[test]
+#[should_panic = "open bug: restore-forgets-destroyed-key"]
+fn a_restore_lists_each_of_three_hundred_versions_that_were_destroyed_since() {
+    use keyfall_proto::operator::BackupStep::{Begin, Finish};
+    let mut world = World::new(3);
+    for step in [Begin, Finish(world.state.view.revision)] {
+        world.state.note_own_backup("vault", step, Default::default()).unwrap();
+    }
+    world.copy = world.state.view.clone();
+    let backup = world.state.clone();
+    for _ in 0..300 {
+        world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    }
+    world.reprotect();
+    world.prove();
+    world.change_keys(order(), KeyOrder::Rotate).unwrap();
+    super::recall::restore_and_start(&mut world, &backup);
+    let is_listed = |it| world.state.keys.tenants()[&TENANT].versions.contains_key(&KeyVersion(it));
+    assert!(is_listed(100));
+    assert!(is_listed(2), "open bug: restore-forgets-destroyed-key");
+}
