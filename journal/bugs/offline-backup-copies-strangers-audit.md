@@ -16,3 +16,5 @@ Script: `backup_audit_update`.
 The tests are `test_an_offline_backup_refuses_a_strangers_audit_with_no_superblock` and `test_a_restore_writes_to_no_volume_of_another_cluster_that_has_no_superblock`.
 
 **Expected failure.** `test_an_offline_backup_refuses_a_namesakes_directory_that_came_with_its_root_key` shows the namesake's directory with its root key.
+
+**Two fixes that were weighed, and not built.** The salvaged state pins the node's host key, but a disk that is moved to a new host in a disaster fails that check too. The CA's fingerprint in the superblock must follow each replacement of the CA, or it refuses the one backup that a disaster needs.

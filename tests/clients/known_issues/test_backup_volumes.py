@@ -1,4 +1,4 @@
-"""A backup's volume fills, and no job waits for it."""
+"""A backup's volume fills, and a job waits for it or for an admin."""
 
 from __future__ import annotations
 
@@ -11,7 +11,7 @@ from .lab import Lab
 from .verdicts import expect, require, within
 
 
-def test_a_job_ends_beside_a_full_backup_volume_which_then_catches_up(lab: Lab) -> None:
+def test_a_job_waits_beside_a_full_backup_volume_until_an_admin_does_without(lab: Lab) -> None:
     lab.plan()
     volume = lab.scratch / "backups"
     volume.mkdir()
@@ -34,7 +34,10 @@ def test_a_job_ends_beside_a_full_backup_volume_which_then_catches_up(lab: Lab) 
 
     lab.begin_job("acme")
 
-    expect(within(60, lambda: lab.is_done("acme")), "the job waits")
+    expect(within(60, lambda: "backup-needed" in troubles()), "status does not name the wait")
+    expect(not lab.is_done("acme"), "the job has gone on")
+    lab.order("sweep", "resume", "acme", "--without-backup")
+    expect(within(60, lambda: lab.is_done("acme")), "the job still waits")
     expect(within(60, lambda: "No space left" in troubles()), "status does not give the cause")
     expect("holds a destroyed key" in troubles(), "status does not name the destroyed key")
     (volume / "foreign").unlink()
