@@ -1,6 +1,6 @@
 # A returning voter can outvote a later recovery
 
-**Open, after two attempts.** A model found it by reading the code, and it was a stated limit before a test showed it.
+**Open, after three attempts.** A model found it by reading the code, and it was a stated limit before a test showed it.
 
 **How it shows.** On Raft's test cluster, two voters have committed an entry after a gap. The third has a log from another gap, which its partner has forgotten, and whose term is higher. All three start, the third's log wins, and the entry is gone.
 
@@ -18,6 +18,15 @@ Both gaps acknowledged writes that the other lacks, so one side's are lost under
 
 The first trades a rare loss for an outage that needs no disk or clock to go back. The second fails once the candidate has purged its log past that gap, since a snapshot does not say which gaps it has.
 It was not kept for the short case alone. By the code, it would also stop a group whose voter had logged, but not committed, the first entry of a gap that the others then went on without. And it does not stop a returning voter that still leads.
+
+**A third attempt gave the silent voter up.** The first leader after a gap removed every voter that did not answer, before it took a command. Each replica refused any former member but for its probes. It was built, and run against Raft's 141 tests.
+
+| Short forgotten gap | Long one | A voter that only missed a sound gap |
+|---|---|---|
+| Entry kept | Entry kept | **No leader** with two voters of three |
+
+The two that made the gap are then the only voters. If one of them dies before the third has been added again, the third can no longer make a majority with the other. That takes no disk or clock that goes back, and `node abandon` does not end it: a range needs a rebuild, and control a restore.
+So under `trust_syncs` a timer would bring about that loss, to choose which of two gaps' acknowledged writes are lost in a far rarer case. It was not kept.
 
 A whole fix needs the list of gaps in every log and snapshot, a new message, and a status that names the voter to stop. That was not built.
 

@@ -105,7 +105,7 @@ impl Host {
         if !config.clean_stop && !is_passed_on {
             stop.complete.clear();
         }
-        let queues = PeerQueues::new(net.clone(), starts, config.absence.clone());
+        let queues = PeerQueues::new(net.clone(), starts, &config);
         let stopped = CancellationToken::new();
         let replicas = Arc::<Replicas>::default();
         let host = Self(Arc::new(Inner {

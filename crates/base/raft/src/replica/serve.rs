@@ -69,6 +69,7 @@ impl Replica {
                 Ok(Reply::Yes)
             }
             message => {
+                self.context.queues.refuse_if_in_doubt(from.node)?;
                 self.clear(from).await;
                 self.ensure_cleared(from)?;
                 let answer = self.serve_leader_or_candidate(from, message).await;

@@ -42,16 +42,19 @@ pub struct PeerQueues {
     net: Net,
     pub starts: Starts,
     absence: Arc<dyn Fn(NodeId) -> Absence + Send + Sync>,
+    may_have_gone_back: Arc<dyn Fn(NodeId) -> bool + Send + Sync>,
     queues: Mutex<BTreeMap<(NodeId, Kind), Arc<PeerQueue>>>,
 }
 
 impl PeerQueues {
-    pub fn new(
-        net: Net,
-        starts: Starts,
-        absence: Arc<dyn Fn(NodeId) -> Absence + Send + Sync>,
-    ) -> Arc<Self> {
-        Arc::new(Self { net, starts, absence, queues: Mutex::default() })
+    pub fn new(net: Net, starts: Starts, config: &crate::HostConfig) -> Arc<Self> {
+        let (absence, may_have_gone_back) =
+            (config.absence.clone(), config.may_have_gone_back.clone());
+        Arc::new(Self { net, starts, absence, may_have_gone_back, queues: Mutex::default() })
+    }
+
+    pub fn refuse_if_in_doubt(&self, node: NodeId) -> Result<(), Refusal> {
+        if (self.may_have_gone_back)(node) { Err(Refusal::No) } else { Ok(()) }
     }
 
     pub fn refuse_if_abandoned(&self, node: NodeId) -> Result<(), Refusal> {
@@ -115,6 +118,9 @@ impl Link {
     pub async fn send(&self, to: ReplicaId, message: Message, timeout: Duration) -> Answer {
         let (queues, net) = (&self.queues, &self.queues.net);
         queues.refuse_if_abandoned(to.node)?;
+        if matches!(message, Message::PreVote(_) | Message::Vote(_)) {
+            queues.refuse_if_in_doubt(to.node)?;
+        }
         let envelope = Envelope { group: self.group, from: self.me, to, message };
         let kind = match &envelope.message {
             Message::Append { request, pipelined, .. }

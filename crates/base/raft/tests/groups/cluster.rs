@@ -36,6 +36,8 @@ pub struct Cluster {
     /// What a key node's clock says as it starts.
     pub date: Timestamp,
     absences: Arc<Mutex<BTreeMap<u32, Absence>>>,
+    /// The nodes that all others suspect of having been restored with their memory.
+    pub in_doubt: Arc<Mutex<Vec<u32>>>,
     /// For the latest process of each node.
     is_cut_off: BTreeMap<u32, Arc<AtomicBool>>,
     pub vote_gates: BTreeMap<u32, VoteGate>,
@@ -65,6 +67,7 @@ impl Cluster {
             starts_are_known: true,
             date: Timestamp(0),
             absences: Arc::default(),
+            in_doubt: Arc::default(),
             is_cut_off: BTreeMap::new(),
             vote_gates: BTreeMap::new(),
             role: Role::Storage,
@@ -119,7 +122,7 @@ impl Cluster {
         let disk: Arc<dyn keyfall_disk::Disk> = Arc::new(disk.clone());
         let log = self.log_folder.map_or(Ok(disk.clone()), |name| disk.folder(name))?;
         let memory = self.memories.entry(node).or_insert_with(|| MemoryDisk::new(DISK_BYTES));
-        let absences = self.absences.clone();
+        let (absences, in_doubt) = (self.absences.clone(), self.in_doubt.clone());
         let is_cut_off = Arc::<AtomicBool>::default();
         self.is_cut_off.insert(node, is_cut_off.clone());
         self.starts.entry(NodeId(node)).or_default().0 += 1;
@@ -130,6 +133,7 @@ impl Cluster {
                 true => Absence::Abandoned,
                 false => absences.lock().get(&node.0).copied().unwrap_or_default(),
             }),
+            may_have_gone_back: Arc::new(move |node| in_doubt.lock().contains(&node.0)),
             possible_holders: Arc::new(move || Some(known.clone())),
             memory: Some(Arc::new(memory.clone())),
             clean_stop: clean_stop && self.starts_are_known,

@@ -231,9 +231,8 @@ async fn rule_13_the_original_of_a_copy_vouches_in_no_majority() {
     assert!(suffices(&copy) && !suffices(&original));
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic = "open bug: restored-memory-passes-for-a-pause"]
-async fn a_commit_outlasts_a_voter_that_is_restored_with_its_memory() {
+/// The commands that a group ends with, after one holder of "b" has died and the other was restored.
+async fn after_a_restore_with_memory(has_lapsed: bool) -> Vec<bytes::Bytes> {
     let mut cluster = Cluster::of(3).await;
     let [disk, memory] = [&cluster.disks, &cluster.memories].map(|all| all[&2].image());
     cluster.cut(3, &[1, 2]);
@@ -242,10 +241,22 @@ async fn a_commit_outlasts_a_voter_that_is_restored_with_its_memory() {
     cluster.kill(2).await;
     cluster.disks.insert(2, disk);
     cluster.memories.insert(2, memory);
+    cluster.in_doubt.lock().extend(has_lapsed.then_some(2));
     cluster.network.heal();
     cluster.start(2).await;
     seconds(30).await;
     cluster.start(1).await;
-    let commands = cluster.converge(GROUP).await;
+    cluster.converge(GROUP).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_commit_outlasts_a_voter_that_is_restored_with_its_memory_after_its_lease() {
+    assert_eq!(after_a_restore_with_memory(true).await, ["first", "a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "open bug: restored-memory-passes-for-a-pause"]
+async fn a_commit_outlasts_a_voter_that_is_restored_with_its_memory() {
+    let commands = after_a_restore_with_memory(false).await;
     assert_eq!(commands, ["first", "a", "b"], "open bug: restored-memory-passes-for-a-pause");
 }

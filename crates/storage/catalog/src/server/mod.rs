@@ -7,6 +7,7 @@ mod earlier;
 mod expiry;
 mod exposure;
 mod forward;
+mod lapses;
 pub mod load;
 mod log_key;
 mod mending;
@@ -152,6 +153,9 @@ impl Ranges {
         config.knows_who_is_barred = Arc::new(move || viewer.has_lease());
         let viewer = member.clone();
         config.is_fit_to_lead = Arc::new(move |id| leader::is_fit_to_lead(&viewer, id));
+        let lapses = lapses::Lapses::new(member.clone());
+        let viewer = lapses.clone();
+        config.may_have_gone_back = Arc::new(move |id| viewer.includes(id));
         config.is_first_start = absences::is_first_start(&member, config.memory.as_deref())?;
         config.log_must_exist = !replicas.is_empty();
         config.log_key = Some(log_key::log_key(member.sealing_key().clone()));
@@ -192,6 +196,7 @@ impl Ranges {
             stopping: CancellationToken::new(),
         });
         server.spawn(tending::tend_all(server.clone(), arrivals));
+        server.spawn(lapses.follow());
         server.spawn(leader::run_shared_duties(server.clone()));
         server.spawn(earlier::remove_once_safe(server.clone()));
         // An old format may have left the log in the clear. One that fails stops the node by itself.

@@ -93,3 +93,28 @@ async fn a_leader_without_a_lease_hands_over_once_another_voter_has_one() {
     assert_eq!(cluster.a_leader().await, fit);
     cluster.stop().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn rule_11_a_voter_whose_lease_ran_out_helps_to_elect_nobody_until_it_renews_or_restarts() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+        cluster.lead_at(RangeId(1), NodeId(1)).await;
+        // A restored machine still has the view and the lease that it had.
+        let (lapsed, its_view) = (NodeId(2), cluster.view().clone());
+        cluster.change_view(|view| view.nodes[&lapsed].up = false);
+        cluster.handle(lapsed).publish(its_view);
+        cluster.kill(NodeId(1)).await;
+        crate::traffic::put_padded(&cluster.catalog, "a", 1).await.err().unwrap();
+        assert_eq!(cluster.leaders(), []);
+
+        if restarts {
+            cluster.kill(lapsed).await;
+            cluster.open_node(lapsed, true).await.unwrap();
+        } else {
+            cluster.change_view(|view| view.nodes[&lapsed].up = true);
+        }
+        cluster.a_leader().await;
+        put(&cluster.catalog, "b").await;
+        cluster.stop().await;
+    }
+}
