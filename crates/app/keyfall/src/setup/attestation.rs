@@ -98,7 +98,7 @@ pub(super) fn new_retired_path(cluster: &ClusterDir) -> Result<PathBuf> {
     Ok((now..=u64::MAX).map(path).find(|path| !taken.contains(path)).expect("few are taken"))
 }
 
-fn retired_paths(cluster: &ClusterDir) -> Result<Vec<PathBuf>> {
+pub(super) fn retired_paths(cluster: &ClusterDir) -> Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for file in std::fs::read_dir(cluster.path())? {
         let file = file?;

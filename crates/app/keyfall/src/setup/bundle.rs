@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use keyfall_admin::{AdminConfig, Admins};
+use keyfall_member::claim_file;
 use keyfall_net::Role;
 use keyfall_net::pki::{Identity, Trust};
 use keyfall_node::{
@@ -43,6 +44,9 @@ pub struct Bundle {
     /// A chain and its private key, from the CA for S3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub s3_certificate: Option<String>,
+    /// The CAs that were dropped. A host that has missed that knows its cluster by them.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub former_trust: String,
 }
 
 /// An old token would bring back admins and CAs that were withdrawn since. Control goes by the same
@@ -74,6 +78,26 @@ impl Bundle {
              print a new one with `keyfall node token {name}`"
         );
         Ok(bundle)
+    }
+
+    /// Clusters' nodes have the same default names, and another's files would let its admins in.
+    pub fn check_cluster_of(&self, dir: &Path) -> Result<()> {
+        let installed = dir.join(IDENTITY_DIR).join(TRUST_FILE);
+        // A token also mends damaged files, and may go to a host whose first founding was given up.
+        let (Ok(own), Ok(config)) =
+            (Trust::load(&installed), NodeConfig::load(&dir.join(CONFIG_FILE)))
+        else {
+            return Ok(());
+        };
+        let known = Trust::from_pem(&format!("{}{}", self.trust, self.former_trust))?;
+        ensure!(
+            own.shares_a_ca_with(&known) || matches!(claim_file(&config.data_dir), Ok(None)),
+            "that token is of another cluster than {} has run in, so nothing was changed; check the --dir \
+             of `keyfall node token`. If the token is the right one, remove {} first",
+            config.name,
+            installed.display()
+        );
+        Ok(())
     }
 
     /// Marks the identities with this host's secret number, by which control tells it from
@@ -318,6 +342,7 @@ mod tests {
         let bundle = Bundle {
             config,
             trust,
+            former_trust: String::new(),
             identities: Vec::new(),
             admins: None,
             genesis: None,

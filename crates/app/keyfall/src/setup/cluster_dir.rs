@@ -428,6 +428,7 @@ impl ClusterDir {
         Ok(Bundle {
             config: bundle::node_config(&self.inventory, node, genesis.is_some()),
             trust: Trust::load(&self.trust_path())?.to_pem(),
+            former_trust: String::new(),
             identities,
             admins: (!node.is_storage()).then(|| self.inventory.admins.clone()),
             s3_certificate: None,

@@ -258,8 +258,11 @@ pub fn token(args: &Token, out: Output) -> Result<()> {
     let cluster = ClusterDir::open(&args.at.dir)?;
     ensure!(args.valid_for <= LONGEST_TOKEN_LIFE, "--valid-for may be 30 days at most");
     let expires_at = Timestamp::now().plus(args.valid_for);
-    let token =
-        cluster.bundle_to_join_by(cluster.find(&args.name)?, expires_at)?.into_token(expires_at)?;
+    let mut bundle = cluster.bundle_to_join_by(cluster.find(&args.name)?, expires_at)?;
+    for path in super::attestation::retired_paths(&cluster)? {
+        bundle.former_trust += &keyfall_net::pki::Trust::load(&path)?.to_pem();
+    }
+    let token = bundle.into_token(expires_at)?;
     out.report(&json!({ "token": token, "expires_at": expires_at }), || &token)
 }
 
@@ -294,6 +297,7 @@ pub fn join(args: Join, out: Output) -> Result<()> {
     let token = args.token.map_or_else(read_token, Ok).context("cannot read the token")?;
     let mut bundle = Bundle::from_token(&token)?;
     check_owner(&args.dir, geteuid())?;
+    bundle.check_cluster_of(&args.dir)?;
     bundle.bind_to_host(&args.dir)?;
     let (config, name) = (args.dir.join(CONFIG_FILE), &bundle.config.name);
     let joined_before = config.try_exists()?;

@@ -336,3 +336,25 @@ async fn a_leak_of_every_key_names_the_webhook_and_its_repeat_voids_no_waiver() 
     let advice = cluster.problems("access-keys-at-risk").remove(0);
     assert!(advice.contains("Replace those of globex with"), "{advice}");
 }
+
+#[test]
+fn a_host_takes_no_other_clusters_token_but_its_own_after_a_change_of_ca_that_it_missed() {
+    let cluster = Cluster::up(3);
+    cluster.run("init --dir staging --key 127.0.0.1 --storage 127.0.0.1,127.0.0.1,127.0.0.1 --data-dir data");
+    let join = |from: &str| {
+        let token = cluster.run(&format!("node token key-1 --dir {from}"));
+        cluster.try_run(&format!("join {token} --dir nodes/key-1"))
+    };
+    let installed = cluster.dir().join("nodes/key-1/identity/ca.pem");
+    let first = fs::read(&installed).unwrap();
+    assert_says(join("staging"), 1, &["another cluster", "nothing was changed"]);
+    assert_eq!(fs::read(&installed).unwrap(), first);
+
+    cluster.run("pki new-ca --dir .");
+    reload_until(&cluster, "trust_is_current");
+    cluster.run("pki renew --dir .");
+    reload_until(&cluster, "issued_by_newest_ca");
+    cluster.run("pki drop-old-ca --dir .");
+    fs::write(&installed, first).unwrap();
+    assert_says(join("."), 0, &["Updated"]);
+}
