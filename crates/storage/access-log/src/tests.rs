@@ -450,7 +450,8 @@ async fn the_oldest_segments_go_at_the_size_limit_and_are_not_sent_again() {
     rig.change(|view| view.settings.access_log_bytes.0 = 10 << 20);
     let noise = || String::from_iter((0..1000).map(|_| rand::random_range('!'..='~')));
     for _ in 0..4 {
-        (0..4200).for_each(|_| rig.record(ACME, &noise()));
+        // One tenant's flood would be thinned instead.
+        (0..4200).for_each(|nth| rig.record(TenantId(1 + nth % 40), &noise()));
         sleep(LONG).await;
     }
     sleep(Duration::from_mins(11)).await;
