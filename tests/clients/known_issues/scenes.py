@@ -15,7 +15,7 @@ from cluster import run
 
 from .faults import drop_packets
 from .lab import Bucket, Env, Lab
-from .verdicts import within
+from .verdicts import require, within
 
 
 def found_with(lab: Lab, *options: str, nodes: int = 3, env: Env | None = None) -> None:
@@ -105,3 +105,12 @@ class Links:
         for caller, called in ((one, other), (other, one)):
             port = self.rows[called]["address"].rpartition(":")[2]
             drop_packets(f"meta skgid {self.group(caller)} tcp dport {port}")
+
+
+def replace_disk(lab: Lab, name: str) -> None:
+    """Returns once control knows of the empty one."""
+    earlier = lab.member(name)["incarnation"]
+    lab.kill(name)
+    shutil.rmtree(lab.data(name))
+    lab.dev("start", name, "--no-wait")
+    require(within(60, lambda: lab.member(name)["incarnation"] > earlier), "it did not start")

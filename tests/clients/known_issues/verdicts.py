@@ -71,3 +71,11 @@ def within(seconds: float, holds: Callable[[], object], every: float = 0.3) -> b
             pass
         time.sleep(every)
     return bool(holds())
+
+
+def expect_end(
+    has_ended: Callable[[], object], is_stuck: Callable[[], object], otherwise: str
+) -> None:
+    """For a wait that a bug makes endless. Its time runs only once the bug's sign has shown."""
+    require(within(120, lambda: has_ended() or is_stuck(), 1), f"{otherwise}, and shows no sign")
+    expect(within(15, has_ended, 1), otherwise)

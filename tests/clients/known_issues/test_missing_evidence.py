@@ -1,0 +1,139 @@
+"""Records and evidence that are gone, or were never made."""
+
+from __future__ import annotations
+
+import os
+import shutil
+import signal
+import time
+from datetime import UTC, datetime
+
+import pytest
+
+from .faults import WallClock, failing
+from .lab import STORAGE, VOTERS, Lab
+from .scenes import acme, insist, lines
+from .test_log_clocks import found_with_clock
+from .test_procedures import back_up, restore
+from .test_usage import HOUR, hours, sums
+from .verdicts import expect, open_bug, require, within
+
+pytestmark = pytest.mark.time_limit(400)
+
+CERTIFICATES_KEPT = 100
+
+
+@open_bug("leaderless-step-hides-request")
+def test_a_gap_covers_a_read_after_the_clocks_went_back_with_no_leader(lab: Lab) -> None:
+    """The lease outlasts control's outage, and a held sync keeps the read's record in memory."""
+    clock, step_s = WallClock(lab), -60
+    hold = failing(lab, "sync", "*/access-log/*", "hold")
+    both = {"LD_PRELOAD": f"{clock.env['LD_PRELOAD']} {hold.env['LD_PRELOAD']}"}
+    lab.plan("lease=30s")
+    lab.up(clock.env | hold.env | both)
+    bucket = lab.bucket("acme")
+    bucket.store(1)
+    require(within(30, lambda: "PutObject" in str(lines(lab, "access-log", "acme"))), "no record")
+
+    def logged() -> int:
+        return sum(it.stat().st_size for it in (lab.data(STORAGE[0]) / "access-log").iterdir())
+
+    hold.begin()
+    before = logged()
+    bucket.must("HEAD", "0")
+    within(20, lambda: logged() > before)  # Unless an earlier batch is held already.
+    gateway, *voters = [lab.process(name)["pid"] for name in (STORAGE[0], *VOTERS)]
+
+    for voter in voters:
+        os.kill(voter, signal.SIGKILL)
+    clock.shift(step_s)
+    time.sleep(2)
+    read, read_at = bucket.must("GET", "0"), datetime.fromtimestamp(time.time() + step_s, UTC)
+    os.kill(gateway, signal.SIGKILL)
+    hold.end()
+
+    for name in VOTERS:
+        lab.attempt("dev", "start", name, "--no-wait", "--dir", lab.directory, env=clock.env)
+    time.sleep(5 - step_s)  # A node that is back sooner gets a wider gap by another rule.
+    lab.up(clock.env)
+    log = lines(lab, "access-log", "acme", "--since", "2000-01-01T00:00Z")
+    require(read.headers["x-amz-request-id"] not in str(log), "the record was stored")
+    starts = [datetime.fromisoformat(line["gap"]["from"]) for line in log if "gap" in line]
+    expect(min(starts) <= read_at, f"a read of {read_at} is in no gap: they begin at {starts}")
+
+
+@open_bug("one-admin-erases-audit")
+def test_a_backup_keeps_the_audit_that_one_admin_has_archived(lab: Lab) -> None:
+    lab.plan()
+    backups, archive = lab.scratch / "backups", lab.scratch / "archive"
+    backups.mkdir()
+    key = lab.admin("backup", "public-key", "--backup-key", str(lab.scratch / "key"))["public_key"]
+    for name in VOTERS:
+        with lab.config(name).open("a") as config:
+            config.write(f'\n[backup]\ndir = "{backups}"\npublic_key = "{key}"\n')
+    lab.up()
+    lab.bucket("acme")
+
+    def is_backed_up() -> bool:
+        return lab.order("backup", "list").count("current") == len(VOTERS)
+
+    require(within(60, is_backed_up), "there are no backups")
+
+    lab.order("audit", "archive", archive, "--node", lab.config("key-1"), "--yes")
+    chain = max(archive.glob("audit/*.chain"), key=os.path.getsize).name
+    shutil.rmtree(archive)
+
+    require(within(60, lambda: not lab.audit("acme")), "the entries stay on the voters")
+    lab.order("key", "rotate", "acme")  # Each backup is updated for the new key.
+    is_gone = within(60, lambda: not any(lab.scratch.rglob(chain)), 1)
+    expect(not is_gone, "neither a voter nor a backup has the entries")
+
+
+@open_bug("routine-jobs-displace-leaks-certificate")
+def test_routine_jobs_displace_no_certificate_of_a_leak(lab: Lab) -> None:
+    acme(lab)
+    serial = lab.admin("reprotect", "acme", "--yes")["serial"]
+
+    for _ in range(CERTIFICATES_KEPT):
+        lab.order("key", "rekey", "acme", "--yes")
+
+    kept = [certificate["serial"] for certificate in lab.admin("certificate", "list", "acme")]
+    expect(serial in kept, "the leak's certificate and its exposure list are gone")
+
+
+def report_a_stolen_storage_node(lab: Lab) -> None:
+    acme(lab, 10, zones="abcd")
+    lab.settle()
+    lab.dev("stop", "storage-4")
+    lab.attempt("incident", "open", "--storage-node", "storage-4", "--yes")
+    require(within(90, lambda: lab.member("storage-4")["state"] == "evicted", 1), "no eviction")
+
+
+@open_bug("routine-job-lists-no-theft")
+def test_a_routine_job_lists_what_a_stolen_storage_node_had(lab: Lab) -> None:
+    report_a_stolen_storage_node(lab)
+
+    lab.order("key", "rekey", "acme", "--yes")
+
+    listing = lab.attempt("exposure", "acme", "--serial", "1", "--json")
+    expect(listing.stdout.strip(), listing.stderr, sign="routine" in listing.stderr)
+
+
+@open_bug("no-backup-has-billing")
+def test_a_closed_hour_outlasts_its_three_holders(lab: Lab) -> None:
+    _, clock = found_with_clock(lab, [*STORAGE, *VOTERS])
+    lab.dev("down")
+    clock.shift(int(HOUR + HOUR / 4 - time.time() % HOUR))
+    lab.up(clock.env)
+    require(within(120, lambda: all(it["closed"] for it in hours(lab, "acme")[:-1]), 2), "open")
+    billed, backup = sums(hours(lab, "acme")), back_up(lab, "backup")
+    require(billed, "nothing was billed")
+    lab.dev("down")
+
+    for file in lab.directory.glob("nodes/storage-*/data/access-log/*"):
+        file.unlink()
+    restore(lab, backup, backup, backup)
+    lab.up(clock.env)
+
+    insist(lab, "tenant", "usage", "acme", "--since", "1d")
+    expect(sums(hours(lab, "acme")) == billed, "the backup does not bring the figures back")
