@@ -24,4 +24,4 @@ What remains is a new key that control has never seen, used again in a new folde
 - A run may begin with a wrong key, or at an empty mount point. If its key replaced the record's, the theft would name the wrong one. So the command compares the key with the folder first, and control trusts a key only once its run has ended.
 - A repeated report of an unknown place would bar the key that was made after the first. So a repeat is a new theft only if that place has had a key which no report covers. The first version looked only at its present backup, and the random test found a forgotten one.
 - One path on two hosts may be under two keys, so a report that gives only that path counts as unknown.
-- A theft from format 7 names no keys. If it barred old keys, the upgrade would stop the backups that had answered it. It goes by places as before, but its waiver frees only the voters' other backups.
+- A theft from format 7 names no keys. If it barred old keys, the upgrade would stop the backups that had answered it. It goes by places as before, but its waiver frees only the voters' other backups. That alone let the stolen key begin a new folder after the upgrade, as a model-run test of upgrades found. So an old key now begins one only if a backup that still works has it.

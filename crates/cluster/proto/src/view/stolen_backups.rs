@@ -65,7 +65,15 @@ impl Theft {
 impl ClusterView {
     /// Refuses a run under a stolen backup key, also after the incident has closed.
     pub fn check_backup_key(&self, run: BackupRun) -> Result<(), String> {
-        let theft = self.thefts.iter().find(|(_, theft)| theft.may_open(run));
+        // A theft from format 7 names no key. Backups that have answered it may have old keys too,
+        // so only an old key that would begin a new one is refused for it.
+        let begins_with_old_key = run.earlier.is_none()
+            && !self.backup_places.contains_key(run.place)
+            && run.key.is_some_and(|key| !key.is_marked())
+            && self.backup_places.values().all(|it| it.key != run.key);
+        let names_no_key = |it: &Theft| it.stolen().node().is_none() && it.backup_keys.is_none();
+        let theft = (self.thefts.iter())
+            .find(|(_, it)| it.may_open(run) || begins_with_old_key && names_no_key(it));
         theft.map_or(Ok(()), |(number, _)| Err(stolen_backup_refusal(*number)))
     }
 }

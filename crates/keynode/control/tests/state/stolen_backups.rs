@@ -152,6 +152,22 @@ fn a_waiver_of_format_7_frees_only_the_voters_other_backups() {
 }
 
 #[test]
+fn after_a_theft_in_format_7_only_a_new_key_or_one_that_answered_it_begins_a_backup() {
+    let mut world = World::in_format(3, 3, FormatVersion::V7);
+    assert!(back_up(&mut world, PLACES[2], old_key(1)));
+    report(&mut world, PLACES[2]);
+    assert!(back_up(&mut world, PLACES[0], old_key(2)));
+    world.raise_to_newest_format();
+    assert!(
+        !back_up(&mut world, PLACES[1], old_key(1)) && !back_up(&mut world, PLACES[3], old_key(1))
+    );
+    assert!(
+        back_up(&mut world, PLACES[0], old_key(2)) && back_up(&mut world, PLACES[1], old_key(2))
+    );
+    assert!(back_up(&mut world, PLACES[3], new_key(3)));
+}
+
+#[test]
 fn a_certificate_names_a_stolen_backup_that_had_its_key_though_that_is_forgotten() {
     let mut world = World::new(3);
     assert!(back_up(&mut world, PLACES[0], new_key(1)));
