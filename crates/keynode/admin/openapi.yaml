@@ -330,6 +330,9 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /v1/tenants/{tenant}/exposure:
     parameters: [{ $ref: "#/components/parameters/Tenant" }, { $ref: "#/components/parameters/Serial" }, { name: job, in: query, schema: { type: integer } }, { name: cursor, in: query, schema: { type: string } }, { name: packed, in: query, schema: { type: boolean } }]
+    delete:
+      summary: Drop the list of a leak whose job the tenant's deletion has ended. Irreversible
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
     get:
       summary: The object versions that had a copy under a key that a job revoked. That is the newest job, unless `job` or `serial` names another. A routine job or a prune has no list, and gives 404
       responses:

@@ -3,15 +3,21 @@
 from __future__ import annotations
 
 from .lab import Lab
-from .verdicts import expect, open_bug
+from .verdicts import expect, within
 
 
-@open_bug("deleted-tenants-list-stays")
-def test_the_list_of_a_leak_goes_with_a_tenant_that_is_deleted_during_its_job(lab: Lab) -> None:
+def test_the_list_of_a_leak_goes_with_a_tenant_once_an_admin_drops_it(lab: Lab) -> None:
     lab.found()
     lab.bucket("acme").store(3, prefix="patient-")
     lab.order("key", "revoke", "acme", "--yes")
 
-    lab.order("tenant", "delete", "acme", "--yes")
+    deletion = lab.attempt("tenant", "delete", "acme", "--yes")
+    expect("--drop-list" in deletion.stderr, "nobody is told that the list stays")
+    expect("patient-" in lab.order("exposure", "acme"), "the leak's evidence is lost")
 
-    expect("patient-" not in lab.attempt("exposure", "acme").stdout, "the names are still listed")
+    lab.order("tenant", "delete", "acme", "--drop-list", "--yes")
+
+    is_gone = within(20, lambda: "is gone" in lab.attempt("exposure", "acme").stderr)
+    expect(is_gone, "the names are still listed")
+    lab.order("evidence", "export", "acme", "--out", lab.scratch / "saved")
+    expect(not any((lab.scratch / "saved").rglob("exposure*")), "the export has a list")

@@ -55,6 +55,15 @@ impl Exposure {
         self.earlier.map_or(self.job, |earlier| earlier.oldest)
     }
 
+    /// Keeps no list, not even this job's.
+    pub fn drop_lists(&mut self) {
+        self.earlier = Some(EarlierLists { oldest: JobId(self.job.0 + 1), through: KeyVersion(0) });
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.oldest_kept() > self.job
+    }
+
     /// A later job's is greater, and so is that of the same job after a further revocation.
     pub fn recency(&self) -> impl Ord + use<> {
         (self.job, self.through, std::cmp::Reverse(self.except.len()), self.counted_at.is_some())

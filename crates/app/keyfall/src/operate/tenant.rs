@@ -74,6 +74,9 @@ pub enum Command {
     Delete {
         #[arg(value_parser = tenant_name())]
         tenant: String,
+        /// Also drop the exposure list of a leak whose job was open. Export the evidence first
+        #[arg(long)]
+        drop_list: bool,
         /// Do not ask
         #[arg(long, short)]
         yes: bool,
@@ -188,7 +191,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let tenants: Vec<TenantSummary> = api.get("/tenants").await?;
             out.report(&tenants, || table(&tenants))
         }
-        Command::Delete { tenant, yes } => delete(&api, &tenant, yes, session).await,
+        Command::Delete { tenant, drop_list, yes } => {
+            delete(&api, &tenant, drop_list, yes, session).await
+        }
     }
 }
 
@@ -214,8 +219,14 @@ fn parse_cap(text: &str) -> Result<Cap> {
     Ok(Cap((text != "none").then(|| keyfall_types::duration::parse(text)).transpose()?))
 }
 
-async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result<()> {
-    status::of(api, tenant).await?;
+async fn delete(
+    api: &Api,
+    tenant: &str,
+    drop_list: bool,
+    yes: bool,
+    session: &Session,
+) -> Result<()> {
+    let before = status::of(api, tenant).await?;
     output::confirm(
         yes,
         &format!("This DELETES {tenant} and ALL ITS OBJECTS, and destroys its keys."),
@@ -244,7 +255,18 @@ async fn delete(api: &Api, tenant: &str, yes: bool, session: &Session) -> Result
             "a version was locked just as the deletion began, so it has stopped. {effect}"
         )));
     }
-    reprotect::finish_one(api, followed, session.out).await
+    reprotect::finish_one(api, followed, session.out).await?;
+    if drop_list {
+        let dropped = api.delete::<Done>(&tenant_path(followed, "/exposure")).await;
+        session.naming_blockers("dropping the list", dropped)?;
+    } else if !before.revoked_versions.is_empty() && !before.routine {
+        eprintln!(
+            "The exposure list of the job that was open stays, with its objects' names. Export the \
+             evidence, and then run `keyfall tenant delete {} --drop-list`.",
+            quoted(followed)
+        );
+    }
+    Ok(())
 }
 
 fn parse_rate(text: &str) -> Result<NonZeroU64, String> {

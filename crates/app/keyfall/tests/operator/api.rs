@@ -299,6 +299,7 @@ async fn answers_match_the_description() {
     }
     check_incidents(&mut check);
     check("DELETE", "/v1/admin-tokens/{name}", Value::Null, 200);
+    check("DELETE", "/v1/tenants/{tenant}/exposure", Value::Null, 400);
     check("DELETE", "/v1/tenants/{tenant}", Value::Null, 409);
     assert_eq!(unchecked, []);
 }

@@ -76,6 +76,9 @@ pub enum Administration {
     /// This node has never started, and none of its join tokens may admit a host.
     #[serde(with = "keyfall_types::only_v8")]
     WithdrawNode(crate::settings::Founder),
+    /// The catalog forgets the exposure list that outlasts this deleted tenant.
+    #[serde(with = "keyfall_types::only_v8")]
+    DropList(String),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.

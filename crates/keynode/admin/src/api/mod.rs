@@ -83,7 +83,10 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/certificates", get(evidence::certificates))
         .route("/audit", get(evidence::audit))
         .route("/audit/newest", get(evidence::newest_audit))
-        .route("/tenants/{tenant}/exposure", get(exposure::page).with_state(Arc::default()))
+        .route(
+            "/tenants/{tenant}/exposure",
+            get(exposure::page).with_state(Arc::default()).delete(tenants::drop_list),
+        )
         .route("/tenants/{tenant}/access-log", get(access_log::of_tenant))
         .route("/tenants/{tenant}/reads/logged", get(access_log::versions_read))
         .route("/tenants/{tenant}/reads/audited", get(evidence::chunks_read))

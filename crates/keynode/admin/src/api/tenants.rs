@@ -142,6 +142,11 @@ pub async fn delete(caller: Caller, Path(tenant): Path<String>) -> Answer<Tenant
     caller.control(GetMeantStatus { order: caller.order(), tenant }).await
 }
 
+pub async fn drop_list(caller: Caller, Path(tenant): Path<String>) -> Answer<Done> {
+    caller.refuse_during_upgrade()?;
+    caller.administer(Administration::DropList(tenant)).await
+}
+
 pub async fn usage(caller: Caller, Path(tenant): Path<String>) -> Answer<TenantUsage> {
     caller.control(GetUsage { tenant }).await
 }

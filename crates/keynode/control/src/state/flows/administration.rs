@@ -65,6 +65,7 @@ impl State {
                 return self.waive_access_keys(&order, &tenants, &reason);
             }
             Administration::OpenIncident(stolen) => return self.open_incident(&order, stolen),
+            Administration::DropList(tenant) => return self.drop_list(&order, &tenant),
             Administration::WaiveSteps(waiver) => return self.waive_steps(&order, waiver),
             Administration::WithdrawNode(node) => return self.withdraw_node(&order.actor, node),
             Administration::PkiStep((step, bundle)) => {

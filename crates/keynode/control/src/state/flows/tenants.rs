@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use keyfall_proto::access_log::LogBounds;
 use keyfall_proto::control::ControlResult;
+use keyfall_proto::exposure::Exposure;
 use keyfall_proto::operator::Order;
 use keyfall_proto::view::{Deletion, Rights};
 use keyfall_types::{Fingerprint, FormatVersion, KeyVersion, Start, TenantId};
@@ -60,6 +61,22 @@ impl State {
         self.view.tenants[&id].is_emptied()
             && !self.jobs.contains_key(&id)
             && self.evidence.has_certified_all(id)
+    }
+
+    /// A deletion that joins a leak's job leaves that job's list, so that it can be exported with its
+    /// certificate. No later job would end it.
+    pub(super) fn drop_list(&mut self, order: &Order, name: &str) -> ControlResult<()> {
+        let id = self.tenant_meant(order, name)?;
+        if !self.is_deleted(id) {
+            return invalid(
+                "only a deleted tenant's list can be dropped, once it has its certificate",
+            );
+        }
+        if self.view.exposure_to_note(id).is_some_and(|it| !it.is_dropped()) {
+            self.view.tenant_mut(id).exposure.iter_mut().for_each(Exposure::drop_lists);
+            self.audit(&order.actor, "drop-exposure-list", About::Tenant(id), "");
+        }
+        Ok(())
     }
 
     /// A deleted tenant's name may be taken again. Its evidence then moves to a name of its own.

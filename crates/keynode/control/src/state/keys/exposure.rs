@@ -33,7 +33,8 @@ impl Keys {
     pub(in crate::state) fn is_exposure_of_job(&self, view: &ClusterView, id: TenantId) -> bool {
         let tenant = &view.tenants[&id];
         let covers = |it: &Exposure| tenant.revoked_versions().all(|version| it.includes(version));
-        tenant.exposure.as_ref().is_some_and(|it| covers(it) || self.runs_again(view, id, it.job))
+        let kept = tenant.exposure.as_ref().filter(|it| !it.is_dropped());
+        kept.is_some_and(|it| covers(it) || self.runs_again(view, id, it.job))
     }
 
     /// Notes that copies under the revoked versions may have been rewritten under the active one.
