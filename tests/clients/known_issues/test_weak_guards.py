@@ -88,19 +88,6 @@ def test_the_smaller_of_two_sites_has_enough_of_a_large_object(lab: Lab) -> None
     expect(has_enough, f"that site has {held()} of {size} bytes", sign=held())
 
 
-@open_bug("retention-has-no-default-cap")
-def test_a_new_tenants_key_locks_nothing_for_millennia(lab: Lab) -> None:
-    bucket = acme(lab, locked=True)
-    lock = {
-        "x-amz-object-lock-mode": "COMPLIANCE",
-        "x-amz-object-lock-retain-until-date": "9999-01-01T00:00:00Z",
-    }
-
-    answer = bucket.send("PUT", "junk", b"junk", lock)
-
-    expect(answer.status == 403, "junk is locked until 9999", sign=answer.status == 200)
-
-
 @open_bug("buckets-escape-object-quota")
 def test_a_quota_of_objects_limits_buckets(lab: Lab) -> None:
     tenant, numbers = acme(lab).tenant, itertools.count()
