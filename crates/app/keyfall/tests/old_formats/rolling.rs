@@ -27,6 +27,8 @@ async fn format_7_serves_and_revokes_until_the_last_node_has_come_and_then_rises
     let client = cluster.tenant("finished").remove(0);
     cluster.run("key revoke finished --yes");
     client.put_held(BUCKET, "between", body("in mid-upgrade")).await.unwrap();
+    let (code, said) = cluster.try_run("tenant pause-rules finished");
+    assert!(code == 3 && said.contains("upgrade"), "{code}: {said}");
     let objects = read_objects(&cluster).await;
     assert_eq!(cluster.json("status")["format"], 7);
     cluster.dev("down");
@@ -34,6 +36,7 @@ async fn format_7_serves_and_revokes_until_the_last_node_has_come_and_then_rises
 
     cluster.dev("up");
     eventually("the format to rise", || (cluster.json("status")["format"] == 8).then_some(()));
+    cluster.run("tenant pause-rules finished");
     cluster.run("key destroy finished --wait --yes");
     assert_eq!(read_objects(&cluster).await, objects);
     cluster.run("audit verify");
