@@ -11,3 +11,5 @@ A model-run test of the promises found it.
 **Cost.** The step `tenant-keys` waits for `key destroy` of such a version, and says so.
 
 **Test.** The model of a thief, whose finding is `KeptKeyDestroyed`.
+
+**The script that first showed it** no longer reaches its scene. An independent test's copy makes the stolen backup under the voters' key, and adds `sweep resume --all --without-backup`. It fails on 0.4.0, and holds.

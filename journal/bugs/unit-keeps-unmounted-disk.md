@@ -14,4 +14,6 @@
 
 **Left.** A process with private mounts sees nothing of the host, and nor does one whose disk the host still has mounted elsewhere. The manual says to restart the first, and the warning covers the second.
 
+**The script that first showed it** holds with `WRITABLE = ""`, which is the manual's new line, and with the old line and `RESTARTS = True`.
+
 **Tests.** `test_a_disk_that_the_host_has_unmounted_gets_no_copy` and `test_a_backup_volume_that_the_host_has_unmounted_gets_no_key`.
