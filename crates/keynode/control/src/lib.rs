@@ -12,7 +12,7 @@ extern crate keyfall_replay; // Seeds the tests' randomness.
 
 mod allowance;
 pub mod client_waits;
-mod congestion;
+pub mod congestion;
 mod driver;
 pub mod losses;
 pub mod overrides;

@@ -1,4 +1,4 @@
-//! The nodes, and a stand-in for control.
+//! The nodes, and their faults.
 
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -7,32 +7,27 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use keyfall_catalog::{Catalog, Ranges};
-use keyfall_control::state::Directory;
 use keyfall_disk::MemoryDisk;
 use keyfall_member::{FakeHandle, Member};
 use keyfall_net::memory::Network;
-use keyfall_net::{Net, Role};
+use keyfall_net::{Net, Role, Score};
 use keyfall_objects::{BucketName, BucketState, Command, Phase};
 use keyfall_proto::catalog::{Position, RangeDescriptor, Span};
-use keyfall_proto::control::{FindRanges, PlaceRange, ReportRanges};
 use keyfall_proto::store::DropCopies;
 use keyfall_proto::view::{ClusterView, Group, GroupMember, Membership, Node, NodeKind};
 use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, RangeId, Start, TenantId};
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::Scenario;
+use crate::control::{Control, VOTERS};
 use crate::disk::TimedDisk;
 use crate::load::{Object, first_cuts};
 use crate::machines::{Machines, is_restless};
 use crate::report::Observation;
 
 const CONTROL: NodeId = NodeId(100_000);
-const VOTERS: usize = 5;
-/// Control marks a node as down once its lease has run out.
-const LEASE: Duration = Duration::from_secs(5);
 
 pub fn bucket() -> BucketName {
     BucketName { tenant: TenantId(1), name: "bucket".into() }
@@ -44,15 +39,28 @@ pub struct StorageNode {
     /// `None` once the node is killed.
     ranges: Option<Ranges>,
     views: FakeHandle,
+    disk: Arc<TimedDisk>,
+}
+
+impl StorageNode {
+    /// Starts the work that would only slow the preload.
+    pub fn begin(&self, scenario: &Scenario) {
+        if scenario.probes {
+            self.views.start_probing();
+        }
+    }
 }
 
 pub struct Cluster {
     pub machines: Machines,
     pub nodes: Vec<StorageNode>,
+    pub control: Control,
     network: Network,
-    view: ClusterView,
-    directory: Arc<Mutex<Directory>>,
-    calls_so_far: BTreeMap<&'static str, u64>,
+    published: ClusterView,
+    /// They are killed or frozen.
+    lost: Vec<usize>,
+    /// By the node, its start and the method.
+    calls_so_far: BTreeMap<(NodeId, Start, &'static str), u64>,
     terms: BTreeMap<RangeId, u64>,
 }
 
@@ -62,9 +70,11 @@ impl Cluster {
         let (machines, mut nodes) = (Machines::start(scenario), Vec::new());
         let carrier = machines.clone();
         network.carry_with(move |message| carrier.carry(message));
-        let directory = serve_control(&network.join(CONTROL, Role::Key), &view);
+        let control = Control::start(&network.join(CONTROL, Role::Key), view.clone());
         for id in view.nodes.keys() {
-            nodes.push(start_node(network.join(*id, Role::Storage), &view, machines.clone()).await);
+            let files = Arc::new(MemoryDisk::new(1 << 36));
+            let disk = TimedDisk { files, machines: machines.clone(), node: id.0 as usize };
+            nodes.push(start_node(network.join(*id, Role::Storage), &view, Arc::new(disk)).await);
         }
         let open_bucket = async |range: &RangeDescriptor| {
             let at = range.span.start.clone().max(bucket().span("").start);
@@ -74,8 +84,8 @@ impl Cluster {
             installed.await.expect("an idle range answers").expect("the bucket is new");
         };
         join_all(view.first_ranges.iter().map(open_bucket)).await;
-        let (calls_so_far, terms) = Default::default();
-        Self { machines, nodes, network, view, directory, calls_so_far, terms }
+        let (lost, calls_so_far, terms) = Default::default();
+        Self { machines, nodes, control, network, published: view, lost, calls_so_far, terms }
     }
 
     /// Each range that a node takes itself to lead, with that node and its term.
@@ -89,40 +99,84 @@ impl Cluster {
     }
 
     /// Returns the nodes that it has killed or frozen.
-    pub fn inject_faults(&mut self, scenario: &Scenario) -> Vec<usize> {
+    pub fn inject_faults(&mut self, scenario: &Scenario) -> &[usize] {
         let hottest = bucket().object(Object::hottest(scenario).key()).position();
         let leader = self.leaders().into_iter().find(|(range, ..)| range.span.contains(&hottest));
         let mut victims = Vec::from_iter(0..self.nodes.len());
         victims.shuffle(&mut rand::rng());
+        let slow = victims.iter().rev().take((scenario.slow * victims.len() as f64) as usize);
+        slow.for_each(|node| self.machines.set_cores(*node, scenario.cores * scenario.slowed_to));
         victims.sort_by_key(|node| leader.as_ref().is_none_or(|(_, leader, _)| node != leader));
         victims.truncate(scenario.kill.saturating_add(scenario.freeze));
         for (nth, node) in victims.iter().copied().enumerate() {
-            let id = NodeId(node as u32);
             if nth < scenario.kill {
-                self.network.crash(id);
+                self.network.crash(NodeId(node as u32));
                 self.nodes[node].ranges = None;
             } else {
-                self.machines.freeze(node);
+                self.machines.freeze(node, scenario.faults_last);
             }
-            (self.view.nodes[&id].up, self.view.revision) = (false, self.view.revision.next());
         }
-        let handles: Vec<_> = self.nodes.iter().map(|node| node.views.clone()).collect();
-        let view = self.view.clone();
-        tokio::spawn(async move {
-            tokio::time::sleep(LEASE).await;
-            handles.iter().for_each(|handle| handle.publish(view.clone()));
-        });
-        victims
+        self.lost = victims;
+        &self.lost
+    }
+
+    /// Control marks a node as down once its lease has run out.
+    pub fn expire_leases(&mut self) {
+        let view = &mut self.control.view;
+        for node in &self.lost {
+            (view.nodes[&NodeId(*node as u32)].up, view.revision) = (false, view.revision.next());
+        }
+    }
+
+    /// Returns the nodes that run again.
+    pub async fn end_faults(&mut self, scenario: &Scenario) -> Vec<usize> {
+        (0..self.nodes.len()).for_each(|node| self.machines.set_cores(node, scenario.cores));
+        let (returned, view) = (std::mem::take(&mut self.lost), &mut self.control.view);
+        for node in returned.iter().copied() {
+            let (id, was_killed) = (NodeId(node as u32), self.nodes[node].ranges.is_none());
+            (view.nodes[&id].up, view.revision) = (true, view.revision.next());
+            if was_killed {
+                view.nodes[&id].start.0 += 1;
+                self.machines.drop_links(node);
+                let (net, disk) = (self.network.join(id, Role::Storage), &self.nodes[node].disk);
+                self.nodes[node] = start_node(net, view, disk.clone()).await;
+                self.nodes[node].begin(scenario);
+            }
+            self.nodes.iter().for_each(|peer| peer.net.note_return(id));
+        }
+        returned
+    }
+
+    /// Control hears the nodes that run, and they get its view. Call this each second.
+    pub fn renew(&mut self, scenario: &Scenario) {
+        if scenario.probes {
+            let running = self.nodes.iter().enumerate().filter(|it| !self.lost.contains(&it.0));
+            self.control.look(running.map(|(_, node)| (node.net.me(), node.views.observe())));
+        }
+        let (view, old) = (&self.control.view, &self.published);
+        if view.revision == old.revision {
+            return;
+        }
+        let marked = old.conditions.keys().chain(view.conditions.keys());
+        let score = |id| view.condition(id).limp.map_or(Score::Good, |_| Score::Limping);
+        let scores = BTreeMap::from_iter(marked.map(|id| (*id, score(*id))));
+        for node in &self.nodes {
+            scores.iter().for_each(|(id, score)| node.net.mark(*id, *score));
+            node.views.publish(view.clone());
+        }
+        self.published = view.clone();
     }
 
     /// What has happened since this was last called.
     pub fn observe(&mut self) -> Observation {
         let mut calls = BTreeMap::<_, u64>::new();
-        for (method, sent) in self.nodes.iter().flat_map(|node| node.net.calls_sent()) {
-            *calls.entry(method).or_default() += sent;
-        }
-        for (method, sent) in &mut calls {
-            *sent -= self.calls_so_far.insert(method, *sent).unwrap_or(0);
+        let view = &self.control.view;
+        for StorageNode { net, .. } in &self.nodes {
+            for (method, sent) in net.calls_sent() {
+                let key = (net.me(), view.nodes[&net.me()].start, method);
+                let before = self.calls_so_far.insert(key, sent).unwrap_or(0);
+                *calls.entry(method).or_default() += sent - before;
+            }
         }
         let (leaders, mut new_leaders) = (self.leaders(), 0);
         for (range, _, term) in &leaders {
@@ -132,27 +186,24 @@ impl Cluster {
         }
         Observation {
             calls,
-            ranges: self.directory.lock().range_count(),
+            ranges: self.control.directory.lock().range_count(),
+            marked: view.limping_storage().0,
+            most_at_work: *self.control.most_at_work.borrow(),
             restless_leaders: leaders.iter().filter(|(_, node, _)| is_restless(*node)).count(),
             new_leaders,
-            usage: self.machines.take_usage(),
+            usage: self.machines.take_usage(leaders.iter().map(|(_, node, _)| *node)),
         }
     }
 }
 
-async fn start_node(net: Net, view: &ClusterView, machines: Machines) -> StorageNode {
+async fn start_node(net: Net, view: &ClusterView, disk: Arc<TimedDisk>) -> StorageNode {
     // Probes are spaced by the number of peers that a node has dealt with.
     view.nodes.keys().for_each(|peer| _ = net.score(*peer));
     net.handle(|_, _: DropCopies| ready(Ok(())));
     let (member, views) = Member::fake_calling(net.clone(), CONTROL, view.clone());
-    let disk = TimedDisk {
-        files: Arc::new(MemoryDisk::new(1 << 36)),
-        machines,
-        node: net.me().0 as usize,
-    };
-    let ranges = Ranges::start(net.clone(), member.clone(), Arc::new(disk), None).await;
-    let ranges = Some(ranges.expect("an empty disk opens"));
-    StorageNode { catalog: Catalog::new(net.clone(), member), net, ranges, views }
+    let ranges = Ranges::start(net.clone(), member.clone(), disk.clone(), None).await;
+    let ranges = Some(ranges.expect("a sound disk opens"));
+    StorageNode { catalog: Catalog::new(net.clone(), member), net, ranges, views, disk }
 }
 
 fn first_ranges(scenario: &Scenario) -> Vec<RangeDescriptor> {
@@ -193,31 +244,4 @@ fn first_view(scenario: &Scenario) -> ClusterView {
         view.groups.insert(GroupId(id), group);
     }
     view
-}
-
-/// Keeps control's own directory. A range that scatters gets the nodes with the fewest voters.
-fn serve_control(net: &Net, view: &ClusterView) -> Arc<Mutex<Directory>> {
-    let directory = Arc::new(Mutex::new(Directory::default()));
-    view.first_ranges.iter().for_each(|range| directory.lock().insert(range.clone()));
-    let known = directory.clone();
-    net.handle(move |_, ReportRanges { ranges }| {
-        ranges.into_iter().for_each(|range| known.lock().insert(range));
-        ready(Ok(()))
-    });
-    let known = directory.clone();
-    net.handle(move |_, FindRanges { from, limit }| {
-        ready(Ok(known.lock().onward_from(&from).take(limit as usize).cloned().collect()))
-    });
-    let loads = Vec::from_iter(view.nodes.keys().map(|id| (directory.lock().ranges_on(*id), *id)));
-    let placement = Mutex::new((loads, BTreeMap::<RangeId, Vec<NodeId>>::new()));
-    net.handle(move |_, PlaceRange { range }| {
-        let (loads, placed) = &mut *placement.lock();
-        if range.voters.is_empty() && !placed.contains_key(&range.id) {
-            loads.sort_by_cached_key(|(load, _)| (*load, rand::random::<u32>()));
-            loads[..VOTERS].iter_mut().for_each(|(load, _)| *load += 1);
-            placed.insert(range.id, loads[..VOTERS].iter().map(|(_, node)| *node).collect());
-        }
-        ready(Ok(placed.get(&range.id).cloned().unwrap_or(range.voters)))
-    });
-    directory
 }

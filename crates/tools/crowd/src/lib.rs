@@ -1,17 +1,20 @@
 //! The catalog under many gateways, in simulated time.
 //!
-//! The catalog's client and server, `net` and Raft are real. Control and a gateway's admission are
-//! stand-ins, and there are no chunks, keys or leases. `bench/crowd` says how to run it.
+//! The catalog's client and server, `net`, Raft, the probes and control's marks and limit are real.
+//! The rest of control and a gateway's admission are stand-ins,
+//! and there are no chunks, keys or leases. `bench/crowd` says how to run it.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `scenario` | The options, and the named sets of them |
 //! | `machines` | Each machine's CPU, disk and stalls, and the wires between them |
-//! | `cluster` | The nodes, and control's stand-in |
+//! | `cluster` | The nodes, and their faults |
+//! | `control` | Control's stand-in |
 //! | `load` | The gateways' requests, and what their answers must be |
 //! | `report` | Latencies, failures and calls |
 
 mod cluster;
+mod control;
 mod disk;
 mod load;
 mod machines;
@@ -20,12 +23,14 @@ mod scenario;
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use self::cluster::Cluster;
 use self::load::Load;
 pub use self::report::{Kind, Report, Tally};
 pub use self::scenario::Scenario;
+
+const LEASE_S: u64 = 5;
 
 /// The same build always does the same with a scenario, if that is the first that its process runs.
 pub fn run(scenario: &Scenario) -> Report {
@@ -49,12 +54,23 @@ async fn simulate(scenario: &Scenario) -> Report {
     let load = Load::preload(scenario, &cluster).await;
     cluster.machines.begin_to_model();
     cluster.observe();
-    let (offers, mut observations) = (load.offer(&cluster), Vec::new());
+    cluster.nodes.iter().for_each(|node| node.begin(scenario));
+    let mut offers = Vec::from_iter(cluster.nodes.iter().map(|it| load.offer(it, Duration::ZERO)));
+    let (began, mut observations) = (Instant::now(), Vec::new());
     for second in 0..scenario.seconds {
         if second == scenario.faults_at {
-            cluster.inject_faults(scenario).into_iter().for_each(|node| offers[node].abort());
+            cluster.inject_faults(scenario).iter().for_each(|node| offers[*node].abort());
         }
-        sleep(Duration::from_secs(1)).await;
+        if Some(second) == scenario.faults_end() {
+            for node in cluster.end_faults(scenario).await {
+                offers[node] = load.offer(&cluster.nodes[node], began.elapsed());
+            }
+        }
+        if second == scenario.faults_at.saturating_add(LEASE_S) {
+            cluster.expire_leases();
+        }
+        cluster.renew(scenario);
+        sleep_until(began + Duration::from_secs(second + 1)).await;
         observations.push(cluster.observe());
     }
     Report::new(scenario, load.finish().await, observations)

@@ -11,12 +11,12 @@ use keyfall_net::{Ask, Lane, Miss, Net};
 use keyfall_objects::{
     Body, Command, Commit, Found, ObjectChange, Query, Selection, Wanted, Written,
 };
-use keyfall_proto::chunk::ChunkRef;
+use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_types::{ChunkId, Digest, GroupId};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -31,9 +31,10 @@ const PRELOADED_OBJECTS: u64 = 10_000;
 const SAMPLES_PER_RANGE: usize = 2000;
 /// Ranges forget the preload in this time.
 const REST: Duration = Duration::from_secs(8);
-/// These three stand in for a gateway's admission.
+/// These four stand in for a gateway's admission.
 const REQUESTS_AT_WORK: usize = 24;
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(2);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(50);
 const LONGEST_TURN: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -133,6 +134,7 @@ struct Records {
 pub struct Load {
     scenario: Scenario,
     machines: Machines,
+    most_at_work: watch::Receiver<Option<u32>>,
     records: Mutex<Records>,
     /// Each request that counts holds a clone until it ends, or until its gateway is lost.
     open_requests: Arc<()>,
@@ -142,6 +144,10 @@ struct Gateway {
     net: Net,
     catalog: Catalog,
     turns: Semaphore,
+    /// Control's limit, which counts the requests that have stalled too.
+    most_held: watch::Receiver<Option<u32>>,
+    /// Each admitted request holds a clone.
+    held: Arc<()>,
 }
 
 impl Load {
@@ -150,6 +156,7 @@ impl Load {
         let load = Self {
             scenario: scenario.clone(),
             machines: cluster.machines.clone(),
+            most_at_work: cluster.control.most_at_work.subscribe(),
             records: Mutex::new(Records { seconds, ..Records::default() }),
             open_requests: Arc::default(),
         };
@@ -179,8 +186,13 @@ impl Load {
         };
         let commit = Commit { nonce: rand::random(), ..Commit::default() };
         let put = ObjectChange::Put { body, attributes: Default::default(), commit };
-        let reply = catalog.write(Command::Object(bucket().object(object.key()), put)).await?;
-        reply.expect("the bucket takes any object");
+        let owner = Owner { object: bucket().object(object.key()), write: ticket.id() };
+        let reply = catalog.write(Command::Object(owner.object.clone(), put)).await;
+        if reply.is_err() && self.scenario.judgements {
+            let catalog = catalog.clone();
+            tokio::spawn(async move { catalog.condemned(vec![(chunk, owner)]).await });
+        }
+        reply?.expect("the bucket takes any object");
         self.with_history(object, |history| {
             history.writes_done += 1;
             history.newest_seen = history.newest_seen.max(history.writes_done).max(seen_before + 1);
@@ -223,22 +235,20 @@ impl Load {
         (Kind::Write, hottest.unwrap_or(Object::Ranked(own)))
     }
 
-    /// One task for each gateway.
-    pub fn offer(self: &Arc<Self>, cluster: &Cluster) -> Vec<JoinHandle<()>> {
-        let start = |StorageNode { net, catalog, .. }: &StorageNode| {
-            let turns = Semaphore::new(REQUESTS_AT_WORK);
-            let gateway = Gateway { net: net.clone(), catalog: catalog.clone(), turns };
-            tokio::spawn(self.clone().offer_to(Arc::new(gateway)))
-        };
-        cluster.nodes.iter().map(start).collect()
+    /// Starts the task of one gateway, `at` that time into the run.
+    pub fn offer(self: &Arc<Self>, node: &StorageNode, at: Duration) -> JoinHandle<()> {
+        let (net, catalog) = (node.net.clone(), node.catalog.clone());
+        let (turns, most_held) = (Semaphore::new(REQUESTS_AT_WORK), self.most_at_work.clone());
+        let gateway = Gateway { net, catalog, turns, most_held, held: Arc::default() };
+        tokio::spawn(self.clone().offer_to(Arc::new(gateway), at))
     }
 
-    async fn offer_to(self: Arc<Self>, gateway: Arc<Gateway>) {
+    async fn offer_to(self: Arc<Self>, gateway: Arc<Gateway>, mut at: Duration) {
         let (Scenario { reads, writes, nodes, seed, seconds, .. }, id) =
             (&self.scenario, gateway.net.me().0);
         let per_s = (f64::from(*reads) + f64::from(*writes)) / f64::from(*nodes);
         let mut random = SmallRng::seed_from_u64(!seed << 16 | u64::from(id));
-        let (began, mut at, mut requests) = (Instant::now(), Duration::ZERO, JoinSet::new());
+        let (began, mut requests) = (Instant::now() - at, JoinSet::new());
         while let Ok(gap) = Duration::try_from_secs_f64(exponential(&mut random) / per_s) {
             at += gap;
             sleep_until(began + at).await;
@@ -290,9 +300,16 @@ impl Gateway {
         &self,
         request: impl Future<Output = Result<T, CatalogError>>,
     ) -> Result<T, CatalogError> {
-        let turn = timeout(LONGEST_WAIT_FOR_TURN, self.turns.acquire()).await;
-        let (turn, mut request) =
-            (turn.or(Err(CatalogError::Overloaded))?, std::pin::pin!(request));
+        let turn = timeout(LONGEST_WAIT_FOR_TURN, async {
+            let turn = self.turns.acquire().await;
+            let is_full = |most: u32| Arc::strong_count(&self.held) > most as usize;
+            while self.most_held.borrow().is_some_and(is_full) {
+                sleep(LOOK_FOR_ROOM_EVERY).await;
+            }
+            (turn, self.held.clone())
+        });
+        let ((turn, _held), mut request) =
+            (turn.await.or(Err(CatalogError::Overloaded))?, std::pin::pin!(request));
         if let Ok(outcome) = timeout(LONGEST_TURN, &mut request).await {
             return outcome;
         }

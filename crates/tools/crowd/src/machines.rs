@@ -22,7 +22,7 @@ const TICK: Duration = Duration::from_millis(1);
 /// It stands for the work on each query, commit and log entry.
 const BYTE_US: f64 = 0.1;
 const BACKGROUND_BYTE_US: f64 = 0.03;
-/// At each end of a link for Raft. Nodes open the other links as they start.
+/// At each end of a link for Raft, or of any to a node that has restarted. The others are open already.
 const HANDSHAKE_US: f64 = 3000.0;
 const CONTROL_CORES: f64 = 16.0;
 const WIRE: Time = Time { median_ms: 2.1, spread: 0.4 };
@@ -111,6 +111,7 @@ struct Machine {
     /// The CPU has been given work until then.
     free_at_ms: f64,
     busy_ms: f64,
+    has_restarted: bool,
 }
 
 impl Machine {
@@ -132,7 +133,8 @@ struct State {
     machines: Vec<Machine>,
     working: Vec<usize>,
     events: BTreeMap<u64, Vec<Event>>,
-    raft_links: HashSet<(usize, usize)>,
+    /// From, to, and whether it is for Raft.
+    links: HashSet<(usize, usize, bool)>,
     usage: Usage,
 }
 
@@ -140,6 +142,8 @@ struct State {
 pub struct Usage {
     /// How long the busiest CPU worked.
     pub busiest_ms: f64,
+    /// The same for each range's leader.
+    pub leaders_ms: Vec<u32>,
     /// Each message's time from sender to receiver.
     pub legs_ms: Vec<u32>,
 }
@@ -220,9 +224,9 @@ impl Machines {
             let random = SmallRng::seed_from_u64(scenario.seed << 16 | node as u64);
             let (scale, rough_share) = (scenario.stalls, ROUGH_SPELLS[class]);
             let cores = if node < nodes { scenario.cores } else { CONTROL_CORES };
-            let (outgoing, incoming, free_at_ms, busy_ms) = Default::default();
+            let (outgoing, incoming, free_at_ms, busy_ms, has_restarted) = Default::default();
             let stalls = Stalls { random, scale, rough_share, spell: (0, false), next_ms: 0..0 };
-            Machine { cores, stalls, outgoing, incoming, free_at_ms, busy_ms }
+            Machine { cores, stalls, outgoing, incoming, free_at_ms, busy_ms, has_restarted }
         };
         let (machines, message_us) =
             ((0..=nodes).map(machine).collect(), f64::from(scenario.call_us) / 2.0);
@@ -248,9 +252,11 @@ impl Machines {
         let ((arrived, arrival), state) = (oneshot::channel(), &mut *self.0.lock());
         let control = state.machines.len() - 1;
         let [from, to] = [message.from, message.to].map(|node| control.min(node.0 as usize));
-        let opens_link = message.lane == Lane::Consensus
+        let is_for_raft = message.lane == Lane::Consensus;
+        let opens_link = (is_for_raft
+            || [from, to].iter().any(|it| state.machines[*it].has_restarted))
             && !message.is_reply
-            && state.raft_links.insert((from, to));
+            && state.links.insert((from, to, is_for_raft));
         if state.is_modelling {
             let byte_us =
                 if message.lane == Lane::Background { BACKGROUND_BYTE_US } else { BYTE_US };
@@ -278,13 +284,28 @@ impl Machines {
         Duration::from_millis(machines[node].stalls.resumes_at(*now_ms) - *now_ms)
     }
 
-    pub fn freeze(&self, node: usize) {
-        self.0.lock().machines[node].stalls.next_ms = 0..u64::from(u32::MAX);
+    /// Without `seconds`, it never thaws.
+    pub fn freeze(&self, node: usize, seconds: Option<u64>) {
+        let state = &mut *self.0.lock();
+        let until_ms = seconds.map_or(u32::MAX.into(), |seconds| state.now_ms + seconds * 1000);
+        state.machines[node].stalls.next_ms = 0..until_ms;
     }
 
-    pub fn take_usage(&self) -> Usage {
+    pub fn set_cores(&self, node: usize, cores: f64) {
+        self.0.lock().machines[node].cores = cores;
+    }
+
+    pub fn drop_links(&self, node: usize) {
+        let state = &mut *self.0.lock();
+        state.links.retain(|(from, to, _)| ![*from, *to].contains(&node));
+        state.machines[node].has_restarted = true;
+    }
+
+    pub fn take_usage(&self, leaders: impl Iterator<Item = usize>) -> Usage {
         let State { machines, usage, .. } = &mut *self.0.lock();
-        let busy = machines.iter_mut().map(|machine| std::mem::take(&mut machine.busy_ms));
-        Usage { busiest_ms: busy.fold(0.0, f64::max), ..std::mem::take(usage) }
+        let busy = Vec::from_iter(machines.iter_mut().map(|it| std::mem::take(&mut it.busy_ms)));
+        let leaders_ms = leaders.map(|node| busy[node] as u32).collect();
+        let busiest_ms = busy.into_iter().fold(0.0, f64::max);
+        Usage { busiest_ms, leaders_ms, ..std::mem::take(usage) }
     }
 }

@@ -6,9 +6,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyfall_catalog::CatalogError;
+use keyfall_net::Request;
+use keyfall_proto::limping::Probe;
 
 use crate::Scenario;
 use crate::machines::Usage;
+
+const MOST_CALLS_OVER_CALM: f64 = 1.3;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Kind {
@@ -74,6 +78,14 @@ impl Tally {
         self.answered_ms.iter().map(Vec::len).sum()
     }
 
+    fn requests(&self) -> usize {
+        self.answered() + self.wrong + self.refused_ms.len() + self.failed.values().sum::<usize>()
+    }
+
+    fn are_all_served(&self) -> bool {
+        self.answered() > 0 && self.answered() == self.requests()
+    }
+
     /// Of the requests that were answered.
     pub fn quantile_ms(&self, kind: Kind, quantile: f64) -> u32 {
         quantile_ms(&self.answered_ms[kind as usize], quantile)
@@ -84,6 +96,8 @@ impl Tally {
 pub struct Observation {
     pub calls: BTreeMap<&'static str, u64>,
     pub ranges: usize,
+    pub marked: usize,
+    pub most_at_work: Option<u32>,
     pub restless_leaders: usize,
     pub new_leaders: usize,
     pub usage: Usage,
@@ -109,9 +123,31 @@ impl Report {
         self.seconds[seconds].iter().fold(Tally::default(), Tally::add)
     }
 
+    /// Probes are left out, since their number does not follow the load.
+    pub fn calls_per_request(&self, seconds: Range<usize>, counts: impl Fn(&str) -> bool) -> f64 {
+        let calls = self.observations[seconds.clone()].iter().flat_map(|second| &second.calls);
+        let calls = calls.filter(|(method, _)| **method != Probe::METHOD && counts(method));
+        calls.map(|(_, sent)| *sent as f64).sum::<f64>() / self.tally(seconds).requests() as f64
+    }
+
+    pub fn most_marked(&self) -> usize {
+        self.observations.iter().map(|second| second.marked).max().unwrap_or(0)
+    }
+
+    /// The seconds before faults that pass, and those from which the cluster must have recovered.
+    fn calm_and_recovered(&self) -> Option<[Range<usize>; 2]> {
+        let Scenario { warm_up, faults_at, seconds, .. } = self.scenario;
+        let spans = [warm_up..faults_at, self.scenario.recovered_from()?..seconds];
+        Some(spans.map(|span| span.start as usize..span.end as usize))
+    }
+
     pub fn has_passed(&self) -> bool {
         let all = self.tally(0..self.seconds.len());
-        all.wrong == 0 && all.refused_ms.is_empty() && all.failed.is_empty() && all.answered() > 0
+        let Some(spans) = self.calm_and_recovered() else { return all.are_all_served() };
+        let [calm, recovered] = spans.clone().map(|span| self.calls_per_request(span, |_| true));
+        all.wrong == 0
+            && spans.into_iter().all(|span| self.tally(span).are_all_served())
+            && recovered <= calm * MOST_CALLS_OVER_CALM
     }
 
     fn describe(&self, seconds: Range<usize>, out: &mut fmt::Formatter) -> fmt::Result {
@@ -132,6 +168,20 @@ impl Report {
         write!(out, "\n    calls a second a node: {:.1}", calls.values().sum::<f64>())?;
         for (method, rate) in calls.iter().filter(|(_, rate)| **rate >= 0.05) {
             write!(out, ", {method} {rate:.1}")?;
+        }
+        let leaders = Vec::from_iter(seen.iter().flat_map(|it| &it.usage.leaders_ms).copied());
+        write!(
+            out,
+            "\n    {:.2} calls a request, {:.1}% not served; the median leader's CPU {}%",
+            self.calls_per_request(seconds, |_| true),
+            100.0 - 100.0 * tally.answered() as f64 / tally.requests() as f64,
+            quantile_ms(&leaders, 0.5) / 10,
+        )?;
+        if self.scenario.probes {
+            write!(out, "; {} marked", seen.iter().map(|it| it.marked).max().unwrap_or(0))?;
+        }
+        if let Some(most) = seen.iter().filter_map(|second| second.most_at_work).min() {
+            write!(out, ", {most} requests allowed at each gateway")?;
         }
         let legs: Vec<_> = seen.iter().flat_map(|second| &second.usage.legs_ms).copied().collect();
         let [p50, p99, p999] = quantiles_ms(&legs);
@@ -156,6 +206,14 @@ impl fmt::Display for Report {
             }
         }
         self.describe(length.min(self.scenario.warm_up as usize)..length, out)?;
+        if let Some(spans) = self.calm_and_recovered() {
+            let [calm, later] = spans.clone().map(|span| self.calls_per_request(span, |_| true));
+            let [before, after] = spans;
+            writeln!(
+                out,
+                "  calls a request: {calm:.2} in {before:?} s, {later:.2} in {after:?} s"
+            )?;
+        }
         let all = self.tally(0..length);
         let (refused, failed) = (all.refused_ms.len(), all.failed.values().sum::<usize>());
         let (answered, wrong) = (all.answered(), all.wrong);

@@ -1,6 +1,8 @@
 //! The options of one run, and the named sets of them.
 
-use clap::{Parser, ValueEnum, value_parser};
+use clap::{ArgAction, Parser, ValueEnum, value_parser};
+
+const RECOVERY_S: u64 = 15;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Preset {
@@ -12,6 +14,8 @@ pub enum Preset {
     HotKey,
     /// 8,000 writes a second to names that ascend, and reads of them. Their leader needs a whole core
     Ascending,
+    /// An aged bucket on 500 small machines, which all get slow for ten seconds. It must recover
+    SlowSpell,
 }
 
 impl Preset {
@@ -23,14 +27,18 @@ impl Preset {
             Self::YoungBucket => "--slice 32",
             Self::HotKey => "--reads 15000 --writes 600 --hot 1 --seconds 10",
             Self::Ascending => "--reads 500 --fresh 1 --ascending --cores 1 --seconds 10",
+            Self::SlowSpell => {
+                "--nodes 500 --ranges 143 --aged --reads 16600 --writes 4400 --cores 0.25 --probes true \
+                 --judgements true --slow 1 --for 10 --warm-up 2 --faults-at 5 --seconds 35 --step 5"
+            }
         }
     }
 }
 
 /// Runs the catalog under many gateways in simulated time, and checks every read.
 ///
-/// With no arguments it runs the last three presets on 1,000 and on 3,000 nodes. A preset replaces
-/// some of the defaults below.
+/// With no arguments it runs `young-bucket`, `hot-key` and `ascending` on 1,000 and on 3,000
+/// nodes. A preset replaces some of the defaults below.
 #[derive(Clone, Debug, Parser)]
 #[command(name = "crowd", no_binary_name = true, args_override_self = true)]
 pub struct Scenario {
@@ -66,6 +74,12 @@ pub struct Scenario {
     /// The `delete_grace` in seconds, so that garbage is collected during the run
     #[arg(long)]
     pub grace: Option<u64>,
+    /// Nodes probe each other, and control marks those that limp and limits the gateways
+    #[arg(long, default_value_t = false, action = ArgAction::Set)]
+    pub probes: bool,
+    /// A range must judge the chunk of each write that fails
+    #[arg(long, default_value_t = false, action = ArgAction::Set)]
+    pub judgements: bool,
 
     /// Reads a second, over all gateways
     #[arg(long, default_value_t = 30_000)]
@@ -94,15 +108,41 @@ pub struct Scenario {
     /// Freeze so many nodes, which are chosen next in the same order
     #[arg(long, default_value_t = 0)]
     pub freeze: usize,
-    /// The second at which they are killed or frozen
+    /// Slow down this share of the machines
+    #[arg(long, default_value_t = 0.0, value_parser = between(0.0, 1.0))]
+    pub slow: f64,
+    /// The share of their speed that those keep
+    #[arg(long, default_value_t = 0.25, value_parser = between(0.001, 1.0))]
+    pub slowed_to: f64,
+    /// The second at which they are killed, frozen or slowed
     #[arg(long, default_value_t = 4)]
     pub faults_at: u64,
+    /// End the faults after so many seconds. The run then passes if, from 15 s later, no request fails
+    /// and each makes at most 1.3 times the calls that it made before them
+    #[arg(long = "for", value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=3600))]
+    pub faults_last: Option<u64>,
 }
 
 impl Scenario {
     pub fn from_words(words: &[&str]) -> Result<Self, clap::Error> {
         let preset = Self::try_parse_from(words)?.preset;
-        Self::try_parse_from(preset.options().split(' ').chain(words.iter().copied()))
+        let all = Self::try_parse_from(preset.options().split(' ').chain(words.iter().copied()))?;
+        if all.recovered_from().is_some_and(|at| at >= all.seconds || all.warm_up >= all.faults_at)
+        {
+            let advice = "with --for, make --faults-at later than --warm-up, and let --seconds run \
+                          for over 15 s after the faults end\n";
+            return Err(clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, advice));
+        }
+        Ok(all)
+    }
+
+    pub(crate) fn faults_end(&self) -> Option<u64> {
+        Some(self.faults_at.saturating_add(self.faults_last?))
+    }
+
+    /// The second from which faults that have ended must leave no trace.
+    pub(crate) fn recovered_from(&self) -> Option<u64> {
+        Some(self.faults_end()?.saturating_add(RECOVERY_S))
     }
 }
 
