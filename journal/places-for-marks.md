@@ -14,6 +14,8 @@ The rejected options were reasoned about, and not built.
 | The worst third at each look | All marks could move twice a second, and each move hands over ranges |
 | **A mark keeps its place for 10 s, and then yields to a dire symptom** | Chosen. At most a third are newly marked in that time |
 
+At first a place changed hands in one step. Control then marked at most 8 of 24 stalling nodes, but in two runs 9 and 10 failed `/readyz` in one pass over them: it met both the old holder and the new. So would a load balancer. A place now stays vacant for 3 s.
+
 A node that answers no probe is marked in any case, since its silence would otherwise count against its partners. It takes a place, and may so end another's mark, even a sick node's. That node's 30 s then begin again.
 Slow further disks have places of their own. Otherwise two worn disks among six nodes would use up all.
 

@@ -326,5 +326,6 @@ fn a_lasting_mild_mark_gives_way_to_a_dire_one() {
     };
     assert_eq!(watch.after(20, observe(1)), [(11, false)]);
     assert_eq!(watch.after(5, observe(150)), [(11, false)]);
+    assert_eq!(watch.after(3, observe(2000)), [], "the place is vacant");
     assert_eq!(watch.after(1, observe(2000)), [(12, false)]);
 }

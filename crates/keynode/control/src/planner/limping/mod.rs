@@ -17,6 +17,7 @@ use keyfall_types::{NodeId, Timestamp};
 
 use self::links::Returns;
 pub use self::links::silences;
+use self::places::Places;
 use self::symptoms::{Blame, Finding, Reports, lower_median};
 use super::Loads;
 use crate::congestion::TOLERATED_QUEUEING_MS;
@@ -34,6 +35,7 @@ pub struct LimpJudge {
     /// The time on each node's last report, and for how long that has been its last.
     heard: BTreeMap<NodeId, (Timestamp, Duration)>,
     cases: BTreeMap<NodeId, Case>,
+    places: Places,
     returns: Returns,
 }
 
@@ -107,7 +109,8 @@ impl LimpJudge {
             case.note(findings.get(id), elapsed);
         }
         self.cases.retain(|id, case| case.well_for < RECOVERY && !view.is_former_key_node(*id));
-        places::allot(view, reports, findings, &mut self.cases);
+        self.places.pass(elapsed);
+        self.places.allot(view, reports, findings, &mut self.cases);
         let limping = self.cases.iter().map(|(id, case)| (*id, case.limp)).collect();
         (limping != marked).then_some(Step::SetLimping(limping))
     }

@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use keyfall_proto::limping::{PeerWaits, Symptom};
 use keyfall_proto::view::{ClusterView, count_nodes};
-use keyfall_types::NodeId;
+use keyfall_types::{NodeId, WholeNode};
 
 use super::symptoms::{Finding, Reports, most_suspects, unreached};
 use super::{Case, RECOVERY};
+
+/// A node whose mark ends carries its share only once it and its load balancer have heard of that.
+const VACANT_FOR: Duration = Duration::from_secs(3);
 
 /// Each has places of its own.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,13 +56,55 @@ struct Claim {
     well_for: Reverse<Duration>,
 }
 
-/// Closes the cases for which there is no place. A node that is down needs none.
-pub fn allot(
+/// For each kind, the nodes that hold a place or have just left one, and how long ago.
+#[derive(Default)]
+pub struct Places(BTreeMap<Kind, BTreeMap<WholeNode, Duration>>);
+
+impl Places {
+    pub fn pass(&mut self, elapsed: Duration) {
+        for holders in self.0.values_mut() {
+            holders.values_mut().for_each(|ago| *ago += elapsed);
+            holders.retain(|_, ago| *ago < VACANT_FOR);
+        }
+    }
+
+    /// Closes the cases for which there is no place.
+    pub fn allot(
+        &mut self,
+        view: &ClusterView,
+        reports: &Reports,
+        findings: &BTreeMap<NodeId, Finding>,
+        cases: &mut BTreeMap<NodeId, Case>,
+    ) {
+        for (kind, mut claims) in claims(view, reports, findings, cases) {
+            let (places, holders) = (kind.places(view), self.0.entry(kind).or_default());
+            let marked = claims.iter().filter(|(claim, _)| claim.is_marked);
+            holders.extend(marked.map(|(_, id)| (id.node(), Duration::ZERO)));
+            claims.sort_unstable();
+            let mut chosen = BTreeSet::new();
+            for (claim, id) in claims.into_iter().rev() {
+                let node = id.node();
+                if claim.is_unreached || chosen.len() < places {
+                    chosen.insert(node);
+                }
+                let is_free = holders.len() < places || holders.contains_key(&node);
+                if claim.is_unreached || chosen.contains(&node) && is_free {
+                    holders.insert(node, Duration::ZERO);
+                } else {
+                    cases.remove(&id);
+                }
+            }
+        }
+    }
+}
+
+/// A node that is down needs no place.
+fn claims(
     view: &ClusterView,
     reports: &Reports,
     findings: &BTreeMap<NodeId, Finding>,
-    cases: &mut BTreeMap<NodeId, Case>,
-) {
+    cases: &BTreeMap<NodeId, Case>,
+) -> BTreeMap<Kind, Vec<(Claim, NodeId)>> {
     let unreached = unreached(view, reports);
     let probed = reports.values().flat_map(|report| &report.peers);
     let answering = probed.filter(|(_, waits)| waits.wait_ms < PeerWaits::UNANSWERED);
@@ -79,15 +124,5 @@ pub fn allot(
         };
         claims.entry(Kind::of(view, *id, case)).or_default().push((claim, *id));
     }
-    for (kind, mut claims) in claims {
-        let (places, mut placed) = (kind.places(view), BTreeSet::new());
-        claims.sort_unstable();
-        for (claim, id) in claims.into_iter().rev() {
-            if claim.is_unreached || placed.len() < places {
-                placed.insert(id.node());
-            } else if !placed.contains(&id.node()) {
-                cases.remove(&id);
-            }
-        }
-    }
+    claims
 }

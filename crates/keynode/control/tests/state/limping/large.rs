@@ -67,7 +67,9 @@ fn marks_stay_within_a_third_and_move_slowly_whoever_is_accused() {
         let accused = some_of(all(), random.random_range(THIRD / 2..=THIRD), &mut random);
         for _ in 0..1 + turn % 4 {
             let now = marked_after(&mut watch, 1, |id| report(id, fault, &accused));
-            assert!(now.len() <= THIRD, "{} marks in turn {turn}, of {fault:?}", now.len());
+            // A node may still act on the marks of the look before.
+            let count = now.union(&marked).count();
+            assert!(count <= THIRD, "{count} marks in turn {turn}, of {fault:?}");
             newly_marked.push(now.difference(&marked).count());
             (most, marked) = (most.max(now.len()), now);
         }
