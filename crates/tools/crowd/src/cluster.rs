@@ -191,7 +191,7 @@ impl Cluster {
             most_at_work: *self.control.most_at_work.borrow(),
             restless_leaders: leaders.iter().filter(|(_, node, _)| is_restless(*node)).count(),
             new_leaders,
-            usage: self.machines.take_usage(leaders.iter().map(|(_, node, _)| *node)),
+            usage: self.machines.take_usage(),
         }
     }
 }

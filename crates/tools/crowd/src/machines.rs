@@ -142,8 +142,6 @@ struct State {
 pub struct Usage {
     /// How long the busiest CPU worked.
     pub busiest_ms: f64,
-    /// The same for each range's leader.
-    pub leaders_ms: Vec<u32>,
     /// Each message's time from sender to receiver.
     pub legs_ms: Vec<u32>,
 }
@@ -301,11 +299,9 @@ impl Machines {
         state.machines[node].has_restarted = true;
     }
 
-    pub fn take_usage(&self, leaders: impl Iterator<Item = usize>) -> Usage {
+    pub fn take_usage(&self) -> Usage {
         let State { machines, usage, .. } = &mut *self.0.lock();
-        let busy = Vec::from_iter(machines.iter_mut().map(|it| std::mem::take(&mut it.busy_ms)));
-        let leaders_ms = leaders.map(|node| busy[node] as u32).collect();
-        let busiest_ms = busy.into_iter().fold(0.0, f64::max);
-        Usage { busiest_ms, leaders_ms, ..std::mem::take(usage) }
+        let busy = machines.iter_mut().map(|machine| std::mem::take(&mut machine.busy_ms));
+        Usage { busiest_ms: busy.fold(0.0, f64::max), ..std::mem::take(usage) }
     }
 }

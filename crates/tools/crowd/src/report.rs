@@ -124,9 +124,9 @@ impl Report {
     }
 
     /// Probes are left out, since their number does not follow the load.
-    pub fn calls_per_request(&self, seconds: Range<usize>, counts: impl Fn(&str) -> bool) -> f64 {
+    pub fn calls_per_request(&self, seconds: Range<usize>) -> f64 {
         let calls = self.observations[seconds.clone()].iter().flat_map(|second| &second.calls);
-        let calls = calls.filter(|(method, _)| **method != Probe::METHOD && counts(method));
+        let calls = calls.filter(|(method, _)| **method != Probe::METHOD);
         calls.map(|(_, sent)| *sent as f64).sum::<f64>() / self.tally(seconds).requests() as f64
     }
 
@@ -144,7 +144,7 @@ impl Report {
     pub fn has_passed(&self) -> bool {
         let all = self.tally(0..self.seconds.len());
         let Some(spans) = self.calm_and_recovered() else { return all.are_all_served() };
-        let [calm, recovered] = spans.clone().map(|span| self.calls_per_request(span, |_| true));
+        let [calm, recovered] = spans.clone().map(|span| self.calls_per_request(span));
         all.wrong == 0
             && spans.into_iter().all(|span| self.tally(span).are_all_served())
             && recovered <= calm * MOST_CALLS_OVER_CALM
@@ -169,13 +169,11 @@ impl Report {
         for (method, rate) in calls.iter().filter(|(_, rate)| **rate >= 0.05) {
             write!(out, ", {method} {rate:.1}")?;
         }
-        let leaders = Vec::from_iter(seen.iter().flat_map(|it| &it.usage.leaders_ms).copied());
         write!(
             out,
-            "\n    {:.2} calls a request, {:.1}% not served; the median leader's CPU {}%",
-            self.calls_per_request(seconds, |_| true),
+            "\n    {:.2} calls a request, {:.1}% not served",
+            self.calls_per_request(seconds),
             100.0 - 100.0 * tally.answered() as f64 / tally.requests() as f64,
-            quantile_ms(&leaders, 0.5) / 10,
         )?;
         if self.scenario.probes {
             write!(out, "; {} marked", seen.iter().map(|it| it.marked).max().unwrap_or(0))?;
@@ -207,7 +205,7 @@ impl fmt::Display for Report {
         }
         self.describe(length.min(self.scenario.warm_up as usize)..length, out)?;
         if let Some(spans) = self.calm_and_recovered() {
-            let [calm, later] = spans.clone().map(|span| self.calls_per_request(span, |_| true));
+            let [calm, later] = spans.clone().map(|span| self.calls_per_request(span));
             let [before, after] = spans;
             writeln!(
                 out,

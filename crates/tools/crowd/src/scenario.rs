@@ -14,7 +14,7 @@ pub enum Preset {
     HotKey,
     /// 8,000 writes a second to names that ascend, and reads of them. Their leader needs a whole core
     Ascending,
-    /// An aged bucket on 500 small machines, which all get slow for ten seconds. It must recover
+    /// A slice of an aged bucket on 500 small machines, which all get slow for ten seconds
     SlowSpell,
 }
 
@@ -28,8 +28,9 @@ impl Preset {
             Self::HotKey => "--reads 15000 --writes 600 --hot 1 --seconds 10",
             Self::Ascending => "--reads 500 --fresh 1 --ascending --cores 1 --seconds 10",
             Self::SlowSpell => {
-                "--nodes 500 --ranges 143 --aged --reads 16600 --writes 4400 --cores 0.25 --probes true \
-                 --judgements true --slow 1 --for 10 --warm-up 2 --faults-at 5 --seconds 35 --step 5"
+                "--nodes 500 --ranges 143 --aged --reads 16600 --writes 4400 --uniform --slice 32 \
+                 --cores 0.25 --probes true --judgements true --slow 1 --for 10 --warm-up 10 \
+                 --faults-at 15 --seconds 45 --step 5"
             }
         }
     }

@@ -38,6 +38,24 @@ fn splits_and_moves_do_not_stall_reads() {
     assert!(report.tally(0..10).quantile_ms(Kind::Read, 0.999) < 100);
 }
 
+const HUNDRED_NODES: &str = "slow-spell --nodes 100 --ranges 29 --reads 3320 --writes 880 --slice 8 \
+                             --cores 0.5 --warm-up 3 --faults-at 6 --for 7 --seconds 32";
+
+#[test]
+fn a_hundred_nodes_with_room_to_spare_recover_from_a_slow_spell() {
+    let report = run(&format!("{HUNDRED_NODES} --slowed-to 0.1"));
+    assert!(report.calls_per_request(7..13) > 1.3 * report.calls_per_request(3..6), "too mild");
+    assert!(report.has_passed());
+}
+
+#[test]
+fn nodes_that_return_cost_no_request_and_leave_no_extra_calls() {
+    let report = run(&format!("{HUNDRED_NODES} --slow 0 --kill 3 --freeze 2"));
+    let all = report.tally(0..32);
+    assert!(report.has_passed() && all.failed.is_empty() && all.refused_ms.is_empty());
+    assert!(report.most_marked() <= 5);
+}
+
 #[test]
 fn a_run_replays_from_its_seed() {
     let line = "reference --nodes 9 --ranges 3 --slice 20 --seconds 2";

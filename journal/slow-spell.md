@@ -1,0 +1,53 @@
+# A slow spell in the crowd
+
+**Problem.** On 492 machines a passing fault left the cluster slow until the load ended. Calls for each request rose by half, and pings most of all. A try on machines takes eleven minutes to set up, and [the model](crowd-model.md) had only faults that last.
+
+**What the model gained.** `--for` ends a fault: slow machines (`--slow`) regain their speed, frozen ones thaw, and killed ones restart on their disks and greet their peers again.
+With `--probes`, nodes send their real probes, and control's real `LimpJudge` and `Congestion` mark nodes and limit the gateways. With `--judgements`, each failed write costs a judgement.
+A run passes if, from 15 s after the fault, no request fails and each makes at most 1.3 times its calm count of calls. Probes are not counted.
+
+## Today's counts
+
+`bench/crowd slow-spell` leaves all machines a quarter of their speed for ten seconds. Each gateway has 42 requests a second, and only those for about five ranges are simulated.
+For 1,000 nodes, add `--nodes 1000 --ranges 286 --reads 33200 --writes 8800 --slice 64`. Each size ran once, with seed 1, with [the marks capped](places-for-marks.md).
+
+| | 500 nodes, calm | 15 to 20 s after | 1,000 nodes, calm | 15 to 20 s after |
+|---|---|---|---|---|
+| Not served | 0 | **100%** | 0 | **21%** |
+| Calls a request | 4.9 | **20.9** | 6.0 | **15.8** |
+| Pings, a second a node | 1.1 | 20.7 | 0.7 | 9.0 |
+| Calls to relays | 0 | 3.1 | 0.8 | 2.1 |
+| Reads through a leader | 0 | 5.2 | 0 | 1.9 |
+| Commits sent | 0.3 | 1.8 | 0.2 | 0.9 |
+| Judgements | 0 | 2.8 | 0 | 1.1 |
+| Raft's calls | 1.9 | 3.3 | 1.3 | 2.1 |
+| The busiest CPU | 71% | 96% | 75% | 96% |
+| Marked, at most in the whole run | | 94 | | 95 |
+
+So both stay collapsed, and capping the marks is no cure. Control's limit fell to 3 requests at each gateway, and had risen to 46 again while the ranges still failed. Each run takes about five minutes in the dev profile.
+
+## What each change gains by itself
+
+These ran on 500 nodes with `--probes false --warm-up 2 --faults-at 5 --seconds 35`, once each. All four had recovered 15 s after the spell. None is in the product.
+
+| Change | Calls a request, in the 5 s after the spell | Pings, and commits sent, a second a node then | Failed, of 34,362 |
+|---|---|---|---|
+| None | 18.4 | 17.3, 1.5 | 8,172 |
+| A direct call stays open past 250 ms, until its leader is silent | 18.7 | 17.6, 1.6 | 8,122 |
+| The same, until all its voters are silent | 19.0 | 17.5, 1.6 | 8,326 |
+| **A late relay is judged by its score, and `until_silent` sends no ping** | **12.9** | **6.5**, 1.6 | 7,464 |
+
+- **Keeping the direct call gained nothing here.** The likely reason is that a gateway has about one direct call to a range at this size, and relays everything after the first trouble. It was not tried on 25 nodes, where a commit is seen to arrive twice.
+- **Over half of the pings go to relays.** Without them a request makes 30% fewer calls, but the recovery is hardly sooner. With 50 of 1,000 nodes frozen under a hot key, no request failed, and read p99 was 1,167 ms against 1,114.
+  A score takes 300 ms or more to call a peer silent, where a ping takes under 100. The catalog's tests and the simulation have not run with this change, so it is not made.
+- A budget for the remaining pings was not tried.
+
+The tests run 100 nodes with more room, which recover from a spell and from the return of killed nodes.
+
+## What the model lacks, and wrong guesses
+
+- The first preset had the whole reference load, by Zipf's law. Hundreds of thousands of requests then wait, and the run was given up. A slice of that load saturated the busiest machine before any fault.
+- The calm count falls for half a minute, from 5.2 to 3.8 on 500 nodes, so the bar of 1.3 is lenient.
+- Reports reach control at once and for free, and an idle link costs nothing. There are no chunks, so repair's comparisons and moves are missing.
+- Five killed and two frozen nodes that return after 15 s cost no request on 500 nodes, without probes. So the model does not show the trigger that the machines did.
+- **A node whose probes wait over a second counts as answering none,** and its mark has no cap. In a spell at a tenth of their speed, 71 and 76 of 100 nodes were marked. They were 34 once the nodes answered again.
