@@ -28,17 +28,25 @@ So both stay collapsed, and capping the marks is no cure. Control's limit fell t
 
 ## What each change gains by itself
 
-These ran on 500 nodes with `--probes false --warm-up 2 --faults-at 5 --seconds 35`, once each. All four had recovered 15 s after the spell. None is in the product.
+None of these is in the product. Each ran once on the preset, and the figures are of 15 to 20 s after the spell.
+
+| Change | Not served | Calls a request | Pings, a second a node | Marked at most, and new leaders, in the whole run |
+|---|---|---|---|---|
+| None | 100% | 20.9 | 20.7 | 94, 90 |
+| A direct call stays open past 250 ms, until all its voters are silent | 97% | 20.1 | 20.4 | 76, 69 |
+| **A late relay is judged by its score, and `until_silent` sends no ping** | **26%** | **12.8** | **8.7** | **30, 16** |
+
+With `--probes false --warm-up 2 --faults-at 5 --seconds 35`, the machines have more room, and no marks or limit. All four of these runs had recovered 15 s after the spell.
 
 | Change | Calls a request, in the 5 s after the spell | Pings, and commits sent, a second a node then | Failed, of 34,362 |
 |---|---|---|---|
 | None | 18.4 | 17.3, 1.5 | 8,172 |
 | A direct call stays open past 250 ms, until its leader is silent | 18.7 | 17.6, 1.6 | 8,122 |
 | The same, until all its voters are silent | 19.0 | 17.5, 1.6 | 8,326 |
-| **A late relay is judged by its score, and `until_silent` sends no ping** | **12.9** | **6.5**, 1.6 | 7,464 |
+| **No ping from `until_silent`** | **12.9** | **6.5**, 1.6 | 7,464 |
 
-- **Keeping the direct call gained nothing here.** The likely reason is that a gateway has about one direct call to a range at this size, and relays everything after the first trouble. It was not tried on 25 nodes, where a commit is seen to arrive twice.
-- **Over half of the pings go to relays.** Without them a request makes 30% fewer calls, but the recovery is hardly sooner. With 50 of 1,000 nodes frozen under a hot key, no request failed, and read p99 was 1,167 ms against 1,114.
+- **Keeping the direct call gained almost nothing here.** The likely reason is that a gateway has about one direct call to a range at this size, and relays everything after the first trouble. It was not tried on 25 nodes, where a commit is seen to arrive twice.
+- **Over half of the pings go to relays.** Without them the cluster begins to recover, though too late to pass. With 50 of 1,000 nodes frozen under a hot key, no request failed, and read p99 was 1,167 ms against 1,114.
   A score takes 300 ms or more to call a peer silent, where a ping takes under 100. The catalog's tests and the simulation have not run with this change, so it is not made.
 - A budget for the remaining pings was not tried.
 
