@@ -58,8 +58,8 @@ pub(super) async fn authenticate(
         || path == "/nodes/abandon" && !node.member.get().is_some_and(Member::has_lease);
     let bearer = Bearer { node: &node, tokens, token, is_way_out };
     let caller = bearer.check().await?;
-    let is_lesser = caller.grant.role != Role::Admin;
-    let _place = is_lesser.then(|| node.places.take(&caller.order.actor)).transpose()?;
+    let (holder, role) = (&caller.order.actor, caller.grant.role);
+    let _place = (role != Role::Admin).then(|| node.places.take(holder, role)).transpose()?;
     let mut asked = Asked::of(&mut head).await;
     let response = bearer.serve(&caller, head, body, next, &mut asked).await.into_response();
     let (answer, body) = response.into_parts();
