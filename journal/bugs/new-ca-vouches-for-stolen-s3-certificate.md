@@ -13,3 +13,5 @@ A model-run test of the manual's procedures found it.
 **Left.** If nobody reports the leak, or control does not answer, the folder cannot tell it from a routine replacement. It then only says what stays valid.
 
 **Test.** `a_stolen_node_gets_nothing_from_the_new_ca_until_it_is_resumed`.
+
+**Expected failure.** `test_a_new_ca_vouches_for_no_s3_certificate_from_before` shows what is left.

@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import shutil
 import ssl
+import subprocess
 import threading
 import tomllib
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -12,6 +13,8 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
+
+from cluster import run
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Lab
@@ -216,3 +219,30 @@ def test_status_warns_of_a_new_ca_until_the_old_one_is_dropped(lab: Lab) -> None
         insist(lab, "pki", step, "--dir", lab.directory)
         lab.dev("reload")
     expect(within(20, lambda: shows(set())), "the old CA is gone")
+
+
+@open_bug("new-ca-vouches-for-stolen-s3-certificate")
+def test_a_new_ca_vouches_for_no_s3_certificate_from_before(lab: Lab) -> None:
+    hosts = ["127.0.0.1"] * 3
+    zoned = [f"127.0.0.1@{zone}" for zone in "abc"]
+    plan = ("--data-dir", "data", "--key", *hosts, "--storage", *zoned)
+    lab.order("init", "--dir", lab.directory, *plan)
+    lab.up()
+    chain, old = lab.home("storage-1") / "identity/s3.pem", lab.scratch / "old.pem"
+    run("openssl", "x509", "-in", chain, "-out", old)
+
+    def verifies(certificate: Path) -> bool:
+        """Every handshake shows the present chain, so anybody can offer its link."""
+        trust = ("-CAfile", lab.directory / "ca.pem", "-untrusted", chain)
+        done = subprocess.run(["openssl", "verify", *trust, certificate], capture_output=True)
+        return done.returncode == 0
+
+    require(verifies(old), "the certificate was never valid")
+    for step in ("new-ca", "renew", "drop-old-ca"):
+        insist(lab, "pki", step, "--dir", lab.directory)
+        lab.dev("reload")
+    kinds = {"ca-undelivered", "old-ca-trusted"}
+    is_replaced = within(20, lambda: not any(it in str(lab.admin("status")) for it in kinds))
+    require(is_replaced and verifies(chain), "the CA was not replaced")
+    require(old.read_text() not in chain.read_text(), "the node has no new certificate")
+    expect(not verifies(old), "the old S3 certificate verifies against the new ca.pem")
