@@ -417,8 +417,7 @@ impl Service {
     ) -> ControlResult<Vec<KeyChange>> {
         let (state, is_all) = (self.read().await?, *tenants == Tenants::All);
         let is_incident = is_all && state.reports_leak_of_all(&change);
-        let order =
-            if is_incident { state.access.suspecting_key_node(&state.view, order) } else { order };
+        let order = if is_all { state.order_for_all(order, &change) } else { order };
         let tenants = tenant_ids(&state, Some(&order), tenants)?;
         let parts = if is_all {
             state.keys.parts_of(&tenants, MAX_TENANTS_PER_CALL)

@@ -147,6 +147,20 @@ fn an_order_that_revokes_nothing_is_a_new_leak_unless_one_was_answered_since_the
     assert!(world.state.reports_leak_of_all(&repeat), "a key has leaked since");
 }
 
+/// The leader logs such an order with no tenants, since each has a job.
+#[test]
+fn a_repeated_order_that_revokes_nothing_voids_no_waiver() {
+    let (mut world, change) = (World::new(3), KeyOrder::Reprotect { again: false });
+    revoke_all(&mut world);
+    make_due_keys(&mut world);
+    waive(&mut world);
+    assert_eq!(at_risk(&world), [""; 0]);
+    let order = world.state.order_for_all(order(), &change);
+    world.apply(Command::ChangeKeys { order, change, tenants: Vec::new() }).unwrap();
+    make_due_keys(&mut world);
+    assert_eq!(at_risk(&world), [""; 0]);
+}
+
 #[test]
 fn status_asks_for_no_rotation_that_would_end_a_safe_successor() {
     let advice = |world: &World| {

@@ -85,6 +85,14 @@ impl State {
         }
     }
 
+    /// An order for all tenants, as the leader logs it.
+    pub fn order_for_all(&self, order: Order, change: &KeyOrder) -> Order {
+        match self.reports_leak_of_all(change) {
+            true => self.access.suspecting_key_node(&self.view, order),
+            false => order,
+        }
+    }
+
     pub(in crate::state) fn change_keys(
         &mut self,
         order: &Order,
