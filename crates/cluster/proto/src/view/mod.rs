@@ -402,6 +402,9 @@ pub struct Condition {
     /// When this storage node was last evicted, until it has erased its disk.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub unerased_since: Option<Revision>,
+    /// This storage node's join tokens were withdrawn before control had heard of it.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub is_withdrawn: bool,
 }
 
 impl Condition {

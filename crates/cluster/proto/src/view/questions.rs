@@ -137,10 +137,10 @@ impl ClusterView {
         let id = disk.node().first_disk();
         let locks = |theft: &Theft| {
             theft.missing_node() == Some(id)
-                && (!theft.is_left_uncontained() || self.is_denied_keys(id))
+                && (!theft.is_left_uncontained()
+                    || self.disks_of(id.node()).all(|disk| self.is_denied_keys(disk)))
         };
-        let is_withdrawn = self.condition(id).has_erased_all && self.is_present_start(id, Start(0));
-        is_withdrawn
+        self.condition(id).is_withdrawn
             || self.thefts.values().any(|it| locks(it))
                 && self.is_storage(id)
                 && !self.disks_of(id.node()).any(|disk| self.condition(disk).gets_names)

@@ -9,7 +9,7 @@ use keyfall_proto::lease::{
     Acknowledge, Grant, ListVoters, Register, Registered, RelayRenewal, Renew, RenewDisks,
     RenewFor, Renewal, StopCleanly, WatchView, WhichProcess,
 };
-use keyfall_proto::view::{NodeKind, ViewUpdate};
+use keyfall_proto::view::{ClusterView, NodeKind, ViewUpdate};
 use keyfall_types::{NodeId, Revision, Start, Timestamp, encoded_bytes};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -43,6 +43,14 @@ pub(super) fn may_see_view(state: &State, node: NodeId) -> bool {
         && !state.view.is_former_key_node(node)
         && !state.view.is_locked_out(node)
         && !state.has_outlived_its_control(node)
+}
+
+fn why_locked_out(view: &ClusterView, node: NodeId) -> Option<&'static str> {
+    view.is_locked_out(node).then_some(if view.condition(node).is_withdrawn {
+        "this node's join tokens are withdrawn; add the host under another name, with `keyfall node add`"
+    } else {
+        "this node is reported as stolen; see `keyfall incident show` and `keyfall node resume`"
+    })
 }
 
 impl Service {
@@ -97,9 +105,7 @@ impl Service {
                 format!("a {:?} certificate cannot start a {:?} node", peer.role, request.kind);
             return Err(ControlError::Invalid(why));
         }
-        if self.read().await?.view.is_locked_out(peer.node) {
-            let why = "this node is reported as stolen, or its join token was withdrawn; see \
-                       `keyfall incident show` and `keyfall node resume`";
+        if let Some(why) = why_locked_out(&self.read().await?.view, peer.node) {
             return Err(ControlError::Invalid(why.into()));
         }
         let reads = request.reads;

@@ -504,12 +504,35 @@ fn a_withdrawn_join_token_makes_no_host_a_member() {
         let Register { name, address, zone, .. } = request.clone();
         let node = Founder { id, name, kind, address, zone };
         administer(&mut world, Administration::WithdrawNode(node));
+        assert!(world.change_node(id.0, NodeChange::Resume).is_err(), "{kind:?} is let back");
+        assert_eq!(world.state.view.is_locked_out(id), kind == Storage);
         if let Ok(Outcome::Registered(answer)) = world.apply(Command::Register(id, request)) {
             assert_eq!(kind, Storage, "only a storage node starts while it is evicted");
             world.apply(Command::DiskErased(id, answer.disk.incarnation)).unwrap();
         }
         assert!(world.state.view.is_evicted(id));
         assert!(outstanding_after_a_job(&mut world).is_empty());
+    }
+}
+
+#[test]
+fn a_join_token_stays_withdrawn_through_a_restore_and_can_be_withdrawn_after_one() {
+    let withdraw = |world: &mut World, id| {
+        let Register { name, kind, address, zone, .. } = world.registration(id);
+        let node = Founder { id: NodeId(id), name, kind, address, zone };
+        administer(world, Administration::WithdrawNode(node));
+    };
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    withdraw(&mut world, 50);
+    let last = world.state.view.clone();
+    world.lose_control(&backup);
+    (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+    (11..14).for_each(|id| _ = world.start(id));
+    withdraw(&mut world, 51);
+    for id in [51, 50] {
+        _ = world.change_node(id, NodeChange::Resume);
+        assert!(world.state.view.is_locked_out(NodeId(id)), "node {id}");
     }
 }
 
@@ -559,4 +582,44 @@ fn a_stolen_storage_node_is_locked_out_unless_an_operator_needs_it() {
     assert!(is_locked_out(&world));
     world.change_node(11, NodeChange::Resume).unwrap();
     assert!(!is_locked_out(&world));
+}
+
+#[test]
+fn only_names_that_are_shared_after_the_report_lift_the_lock_out() {
+    let (mut world, id) = (World::new(5), NodeId(11));
+    for is_repeat in [false, true] {
+        world.change_node(11, NodeChange::EvictSharingNames).unwrap();
+        administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(id)));
+        let view = &world.state.view;
+        assert_eq!([view.is_locked_out(id), view.is_denied_names(id)], [!is_repeat; 2]);
+    }
+}
+
+#[test]
+fn a_waiver_frees_a_stolen_node_while_any_of_its_disks_stays() {
+    use keyfall_proto::view::Membership::{Evicted, Member};
+    let mut world = World::new(3);
+    let disks = [NodeId(11), NodeId(11).node().disk(1).member()];
+    administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(disks[0])));
+    waive(&mut world, &[TheftStep::ShutOut]);
+    let mut view = world.state.view.clone();
+    view.nodes.insert(disks[1], view.nodes[&disks[0]].clone());
+    for states in [[Evicted, Member], [Member, Evicted], [Evicted, Evicted]] {
+        disks.iter().zip(states).for_each(|(id, state)| view.nodes[id].membership = state);
+        assert_eq!(disks.map(|id| view.is_locked_out(id)), [states == [Evicted; 2]; 2]);
+    }
+}
+
+#[test]
+fn a_range_that_needs_a_locked_out_node_says_what_lets_it_start() {
+    let advice = |world: &World| {
+        let mut problems = world.reporter().cluster_status().problems.into_iter();
+        problems.find(|it| it.kind == "no-quorum").unwrap().advice
+    };
+    let mut world = World::new(3);
+    [11, 12].into_iter().for_each(|id| world.kill(id));
+    administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(11))));
+    assert!(advice(&world).contains("incident waive shut-out"), "{}", advice(&world));
+    waive(&mut world, &[TheftStep::ShutOut]);
+    assert!(!advice(&world).contains("locked out"));
 }

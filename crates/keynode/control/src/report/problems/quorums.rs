@@ -44,6 +44,16 @@ impl Reporter {
                 self.listed(&missed)
             );
         }
+        let is_locked_out = |node: &NodeId| state.view.is_locked_out(*node);
+        let locked_out = BTreeSet::from_iter(missed.iter().copied().filter(is_locked_out));
+        if !locked_out.is_empty() {
+            advice += &format!(
+                " These are locked out as stolen: {}. Such a node starts only after `keyfall incident \
+                 waive shut-out` while it is a member, or `keyfall node evict NAME --share-names` \
+                 while it leaves.",
+                self.listed(&locked_out)
+            );
+        }
         let mut stop = String::new();
         if !deaf.is_empty() {
             advice +=

@@ -59,6 +59,8 @@ impl State {
         self.add_node(node);
         self.members.keep_out(cx!(self), id);
         self.evict(actor, id);
+        let is_storage = self.view.is_storage(id);
+        cx!(self).change_condition(id, |it| it.is_withdrawn = is_storage);
         // A restored control may only have forgotten the node.
         if !self.recovery.was_restored() {
             self.members.note_never_started(cx!(self), id);

@@ -57,6 +57,12 @@ impl State {
             let newest = self.view.thefts.get_max().expect("one was added").0;
             incidents::theft_mut(&mut self.view, newest).backup_keys = backup_keys;
             self.evidence.note_theft(cx!(self));
+            if self.format() >= FormatVersion::V8 {
+                // Whoever shared names with the node did not know of this theft.
+                for id in self.view.stolen_disks(&self.view.thefts[&newest]) {
+                    cx!(self).change_condition(id, |it| it.gets_names = false);
+                }
+            }
         }
         Ok(())
     }

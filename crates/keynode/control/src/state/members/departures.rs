@@ -63,6 +63,10 @@ impl Members {
                 "{name} is being evicted, and a drain would give it keys again; if you mean that, \
                  first run `keyfall node resume {name}`"
             )),
+            NodeChange::Resume if view.condition(id).is_withdrawn => invalid(format!(
+                "the join tokens of {name} are withdrawn, and would work again; add the host under \
+                 another name, with `keyfall node add`"
+            )),
             NodeChange::Resume if record.is_outdated && view.is_up(id) => invalid(format!(
                 "{name} started before the cluster came to format {}; start it on this release first",
                 view.format
