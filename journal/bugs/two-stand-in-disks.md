@@ -55,7 +55,7 @@ Control [refuses a bare mount point, and a second empty disk](../misplaced-disks
 
 ## A renamed directory is noticed
 
-**Fix.** A node that starts empty looks for its own earlier superblock in the folders beside its data directory. One that it finds changes the site, so control refuses the second such node of a group, as for a wrong disk. It needs no format. The manual's advice to keep the old directory stays true, since the first node still starts.
+**Fix.** A node that starts empty looks for its own earlier superblock in the folders beside its data directory. One that it finds changes the site, so control refuses the second such node of a group, as for a wrong disk. It needs no format. A copy does not count, and is told by the birth of its volumes' superblocks. An independent test found that the first version took `data.bak` for the directory (`test_directories_that_are_emptied_beside_their_copies_are_refilled`). The manual's advice to keep the old directory stays true, since the first node still starts.
 
 **Not chosen.** To put the directory's own birth into the site would also catch one that is moved further away. But it cannot tell that from a directory that is removed and made again, and `dev start` must take those on any number of nodes. Only `open_by_handle_at` could find the old inode, and the unit gives the node no right to call it.
 

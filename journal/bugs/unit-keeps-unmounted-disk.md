@@ -10,6 +10,8 @@
 
 **Not chosen.** To refuse every mount without a master would refuse containers, whose mounts are private. So only a loss since the process began counts. To exit, so that systemd makes a new namespace, would find the folder missing and leave the next disk read-only.
 
+**An independent test then found** that `mount --make-private` on the host passed for an unmount. So only a volume with such a bound folder is judged this way. Under the old line, that still takes a restart.
+
 **Cost.** A node reads its table of mounts once a second for each such folder. `Standing.mount_warning` needs format 8.
 
 **Left.** A process with private mounts sees nothing of the host, and nor does one whose disk the host still has mounted elsewhere. The manual says to restart the first, and the warning covers the second.

@@ -12,6 +12,8 @@
 
 **Cost.** Two `stat` calls for each sync. The write that finds the slip fails, and the node restarts.
 
-**Left.** A copy that is taken before a write and renamed after it lacks that write. That is a disk that went back, and the restart makes the node compare with its peers.
+**An independent test then found** that a stale copy passed unnoticed if no write followed. The node vouched for the records through its descriptor, so replacing one node's files after another lost them. The look every 30 s now checks the open descriptors too (`test_a_node_fetches_what_a_stale_copy_of_its_segment_lacks`).
+
+**Left.** Stale copies on every node of a group within 30 s are disks that all went back. A segment whose descriptor has left the cache is found only by a read or the scrub.
 
 **Tests.** `test_writes_outlast_files_that_were_replaced_by_copies` and `test_orders_outlast_logs_that_were_replaced_by_copies` failed on 0.4.0 in all four cases. `a_sync_succeeds_only_while_the_name_leads_to_the_file` has four kinds of slip.

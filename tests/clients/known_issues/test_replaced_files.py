@@ -67,6 +67,23 @@ def test_writes_outlast_files_that_were_replaced_by_copies(lab: Lab, files: str,
     expect(not lost, f"acknowledged objects are lost: {lost}")
 
 
+def test_a_node_fetches_what_a_stale_copy_of_its_segment_lacks(lab: Lab) -> None:
+    """No write follows the replacement, so no sync finds it."""
+    bucket, data = acme(lab, 5), lab.data("storage-1")
+
+    def copies() -> int:
+        return sum(it["copies"] for it in lab.admin("inspect", str(data)))
+
+    require(within(60, lambda: copies() >= 5), "the node lacks the first copies")
+    stale = {file: shutil.copy2(file, lab.scratch) for file in data.rglob("*.seg")}
+    bucket.store(20, prefix="later")
+    require(within(60, lambda: copies() >= 25), "the node lacks the later copies")
+    for file, copy in stale.items():
+        Path(copy).rename(file)
+
+    expect(within(120, lambda: copies() >= 25), "the node vouches for copies that it lacks")
+
+
 def test_orders_outlast_logs_that_were_replaced_by_copies(lab: Lab) -> None:
     acme(lab)
     replace_by_copies(lab, VOTERS, "*.log")

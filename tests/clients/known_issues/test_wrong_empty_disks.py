@@ -96,6 +96,18 @@ def test_no_write_is_acknowledged_on_wrong_empty_disks_alone(
     bucket.must("GET", "0")
 
 
+def test_directories_that_are_emptied_beside_their_copies_are_refilled(lab: Lab) -> None:
+    bucket = found(lab, on_mounts=False)
+    for name in STORAGE[:2]:
+        lab.dev("stop", name)
+        run("cp", "-a", "--sparse=always", lab.data(name), lab.home(name) / "copy")
+        run("rm", "-r", lab.data(name))
+
+        expect(not is_refused(lab, name), "a copy passes for the renamed directory")
+        lab.settle()
+    bucket.must("GET", "0")
+
+
 def test_no_delete_is_acknowledged_on_bare_mount_points_alone(lab: Lab) -> None:
     bucket = found(lab, on_mounts=True)
     for name in STORAGE[:2]:

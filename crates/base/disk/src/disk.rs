@@ -147,6 +147,10 @@ pub trait File: Send + Sync {
     /// no longer leads to it, since no later start would read these bytes.
     #[track_caller]
     fn sync(&self) -> io::Result<()>;
+    /// Whether a sync would fail with [`REPLACED`].
+    fn is_replaced(&self) -> bool {
+        false
+    }
     /// See [`crate::drop_cache`].
     fn drop_cache(&self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

@@ -120,13 +120,15 @@ pub fn held_mount_point(dir: &Path) -> Option<PathBuf> {
     Table::read()?.held_point(mount_id(dir)?).map(Path::to_owned)
 }
 
-/// Fails if the host has unmounted the volume that has `dir` since the first call for any folder.
+/// Fails if the host has unmounted such a volume since the first call for any folder.
 pub fn check_host_has(dir: &Path) -> io::Result<()> {
     static FIRST_FOLLOWERS: OnceLock<BTreeSet<u64>> = OnceLock::new();
     let first = FIRST_FOLLOWERS
         .get_or_init(|| Table::read().map_or_else(BTreeSet::new, |it| it.followers()));
     let id = dir.ancestors().find_map(mount_id).filter(|id| first.contains(id));
-    if id.is_some_and(|id| Table::read().is_some_and(|table| table.is_left_behind(id, first))) {
+    if id.is_some_and(|id| {
+        Table::read().is_some_and(|it| it.held_point(id).is_some() && it.is_left_behind(id, first))
+    }) {
         return Err(io::Error::other(format!(
             "the host has unmounted the volume of {}, but this process still sees it; mount the right \
              one, name its mount point in the unit's `ReadWritePaths`, and restart the node",

@@ -486,14 +486,14 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.changed(watch("sync", &self.file, || self.file.sync_data()))?;
-        match self.path.as_deref() {
-            Some(path) if watch("lookup", path, || has_lost_name(&self.file, path)) => {
-                let what =
-                    format!("{} was deleted, moved or replaced while in use", path.display());
-                Err(io::Error::new(REPLACED, what))
-            }
-            _ => Ok(()),
-        }
+        let Some(path) = self.path.as_ref().filter(|_| self.is_replaced()) else { return Ok(()) };
+        let what = format!("{} was deleted, moved or replaced while in use", path.display());
+        Err(io::Error::new(REPLACED, what))
+    }
+
+    fn is_replaced(&self) -> bool {
+        let is_lost = |path| watch("lookup", path, || has_lost_name(&self.file, path));
+        self.path.as_deref().is_some_and(is_lost)
     }
 
     fn drop_cache(&self) -> io::Result<()> {

@@ -1,5 +1,5 @@
-//! Notices segment files that something else has deleted. The index would go on vouching for their
-//! copies, so the node restarts, and is then brought level like any that lacks some.
+//! Notices segment files that something else has deleted or replaced. The index would go on vouching for
+//! their copies, so the node restarts, and is then brought level like any that lacks some.
 
 use std::collections::HashSet;
 use std::io;
@@ -20,7 +20,10 @@ pub async fn watch_for_deleted_files(shared: Weak<Shared>) {
         sleep(LOOK_EVERY).await;
         let Some(shared) = shared.upgrade() else { return };
         if let Ok(Some(name)) = shared.run(Queue::Background, Shared::find_deleted_file).await {
-            tracing::error!(file = name.file_name(), "a segment's file has been deleted");
+            tracing::error!(
+                file = name.file_name(),
+                "a segment's file has been deleted or replaced"
+            );
             return shared.member.ask_for_restart();
         }
     }
@@ -32,7 +35,14 @@ impl Shared {
         let is_live = |info: &SegmentInfo| info.live_copies > 0;
         let before: Vec<_> = self.segments(None).filter(is_live).collect();
         let listed: HashSet<_> = self.disk.list()?.into_iter().collect();
-        let mut absent = before.iter().filter(|info| !listed.contains(&info.name.file_name()));
+        // A copy that was taken while the file was being written lacks the later records.
+        let is_replaced = |id| {
+            [&self.files, &self.direct_files]
+                .iter()
+                .any(|it| it.peek(&id).is_some_and(|file| file.is_replaced()))
+        };
+        let mut absent = (before.iter())
+            .filter(|info| !listed.contains(&info.name.file_name()) || is_replaced(info.name.id));
         let is_still_live = |id| self.inventory.lock().segment(id).as_ref().is_some_and(is_live);
         Ok(absent.find(|info| is_still_live(info.name.id)).map(|info| info.name))
     }

@@ -116,11 +116,17 @@ impl Volumes {
 }
 
 /// An empty directory with the node's earlier one beside it has left a disk behind, so its site is new.
+/// A copy does not count, since an operator may keep one for long.
 fn place_of(data_dir: &dyn Disk, root: &Superblock) -> Option<Place> {
     let beside = if root.mark().is_none() { data_dir.folders_beside() } else { Vec::new() };
-    let earlier = beside.iter().filter_map(|folder| Some(root::read(&**folder).ok()??.0));
-    let earlier = earlier.filter(|it| it.owner.name == root.owner.name && it.mark().is_some());
-    let renamed = earlier.fold(0, |sum: u64, it| sum.wrapping_add(it.volume.0));
+    let earlier = beside.iter().filter_map(|folder| {
+        let (found, _) = root::read(&**folder).ok()??;
+        let is_copy =
+            found.disk.notes.iter().any(|(kind, it)| it.is_of_another_file(&**folder, *kind));
+        let is_own = found.owner.name == root.owner.name && found.mark().is_some();
+        (is_own && !is_copy).then_some(found.volume.0)
+    });
+    let renamed = earlier.fold(0, u64::wrapping_add);
     Some(Place {
         segments_depth: data_dir.depth_of("segments")?,
         catalog_depth: data_dir.depth_of("catalog")?,

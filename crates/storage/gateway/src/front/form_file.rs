@@ -58,7 +58,7 @@ impl EndFinder {
 fn unclear_end() -> S3Error {
     s3_error!(
         MalformedPOSTRequest,
-        "The form does not end properly after its file. The file must not contain the boundary."
+        "The form's file contains its boundary, or the form does not end with its closing delimiter."
     )
 }
 
