@@ -1,1 +1,1 @@
-"""Tests that state the right behaviour where Keyfall lacks it. See docs/known-issues.md."""
+"""Tests that state the right behaviour where Keyfall lacks it. See the README."""
