@@ -49,6 +49,21 @@ fn a_hundred_nodes_with_room_to_spare_recover_from_a_slow_spell() {
 }
 
 #[test]
+#[should_panic = "open bug: slow-spell-outlasts-its-cause"]
+fn a_hundred_busy_nodes_recover_from_a_slow_spell() {
+    let report = run(&format!("{HUNDRED_NODES} --cores 0.2 --for 10 --seconds 36"));
+    assert!(report.tally(3..6).are_all_served(), "the load is too much without the spell");
+    assert!(report.has_passed(), "open bug: slow-spell-outlasts-its-cause");
+}
+
+#[test]
+#[should_panic = "open bug: slow-spell-outlasts-its-cause"]
+fn a_slow_spell_gets_at_most_a_third_marked() {
+    let report = run(&format!("{HUNDRED_NODES} --cores 0.3 --slowed-to 0.15"));
+    assert!(report.most_marked() <= 34, "open bug: slow-spell-outlasts-its-cause");
+}
+
+#[test]
 fn nodes_that_return_cost_no_request_and_leave_no_extra_calls() {
     let report = run(&format!("{HUNDRED_NODES} --slow 0 --kill 3 --freeze 2"));
     let all = report.tally(0..32);
