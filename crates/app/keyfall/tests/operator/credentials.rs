@@ -340,7 +340,7 @@ async fn a_leak_of_every_key_names_the_webhook_and_its_repeat_voids_no_waiver() 
 #[test]
 fn a_host_takes_no_other_clusters_token_but_its_own_after_a_change_of_ca_that_it_missed() {
     let cluster = Cluster::up(3);
-    let hosts = "127.0.0.1,127.0.0.1,127.0.0.1";
+    let hosts = "127.0.0.1@a,127.0.0.1@b,127.0.0.1@c";
     cluster.run(&format!("init --dir staging --key {hosts} --storage {hosts} --data-dir data"));
     let join = |from: &str| {
         let token = cluster.run(&format!("node token key-1 --dir {from}"));
