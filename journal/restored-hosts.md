@@ -11,7 +11,7 @@
 
 **How it works.** `backup restore --control` derives a secret from the token. At its first start the node signs its id and its host key with that, and then erases the secret. Two nodes trust each other if the same key signed both vouchers. Three places ask:
 
-- **Founding.** A node without a voucher that claims a backup, or a running control, counts as silent, and `skip-recovery` goes past it. Taking it for a node with no backup would let two voters with different tokens found two controls. As many hosts as most founders are believed that control runs, so a restore beside a live cluster still joins it.
+- **Founding.** A node without a voucher that claims a backup, or a running control, counts as silent, and `skip-recovery` goes past it. Taking it for a node with no backup would let two voters with different tokens found two controls. As many hosts as most founders are believed that control runs, so a restore beside a live cluster still joins it. So is a single host, if most of the backup's storage nodes have a lease.
 - **Registration.** The leader asks for the voucher, until every disk has answered or is given up.
 - **Keys.** Until the wait ends, a key node gives keys only to those that control has let start, and believes such a node only on its pinned host.
 

@@ -16,3 +16,5 @@ External script: `repro/open/limits-removed_token_ends_restore_and_stays_admin`.
 `test_a_token_stays_removed_though_a_restore_gives_up_the_disks_that_knew` shows it.
 
 **The third fix.** A token that was removed through the API alone is in no folder, and the disks that knew may be given up. We had thought that nothing could mend that. Control now withdraws every token but the restorer's if it gives up a disk that has not answered. Doing so only when most disks are given up was not taken, since one disk may be the only one that was up. It costs adding those tokens again. That case of the test now passes, and so does `giving_up_a_disk_withdraws_every_token_but_the_restorers`.
+
+**The fourth fix.** That spared tokens which were added after the backup. Control now also withdraws those that a later view names, and `backup restore` tells it of those in the voter's file. `admin-token add` takes a withdrawn name again, which it had refused because the folder still listed it. The tests are `giving_up_a_disk_withdraws_a_token_that_was_added_since_the_backup` and `test_a_token_that_only_a_given_up_disk_knew_is_withdrawn_and_can_be_added_again`.

@@ -270,3 +270,51 @@ def test_a_restore_beside_a_dead_storage_node_serves(lab: Lab) -> None:
     has_waited = within(60, lambda: "no-quorum" in problems(lab))
     is_stuck = has_waited and not within(20, lambda: "no-quorum" not in problems(lab))
     expect(not is_stuck, "ranges have no leader")
+
+
+def test_voters_of_another_restorer_join_a_control_that_serves(lab: Lab) -> None:
+    acme(lab, 1)
+    lab.order("admin-token", "add", "erin", "--dir", lab.directory)
+    backup = back_up(lab, "backup")
+    restore(lab, backup, backup, backup)
+    as_erin = ("--config", lab.directory / "admin-erin.toml")
+    for name in VOTERS[1:]:
+        shutil.rmtree(lab.data(name))
+        node = ("--node", lab.config(name), "--backup-key", backup.with_suffix(".key"))
+        lab.order("backup", "restore", backup, "--control", *node, *as_erin)
+    for name in (*VOTERS, *STORAGE):
+        lab.dev("start", name, "--no-wait")
+
+    def is_founded() -> bool:
+        lab.attempt("node", "skip-recovery", "key-1", "--yes")
+        return bool(lab.member("key-1")["up"])
+
+    require(within(60, is_founded), "control was not restored")
+
+    expect(within(45, lambda: all(lab.member(it)["up"] for it in VOTERS)), "they do not join")
+    lab.attempt("node", "skip-recovery", "key-2", "--yes", *as_erin)
+    expect(within(45, lambda: lab.order("key", "rotate", "acme")), "control has stopped")
+
+
+def test_a_token_that_only_a_given_up_disk_knew_is_withdrawn_and_can_be_added_again(
+    lab: Lab,
+) -> None:
+    acme(lab, 1)
+    backup = back_up(lab, "backup")
+    for name in STORAGE[:2]:
+        lab.kill(name)
+    add = ("admin-token", "add", "fred", "--dir", lab.directory)
+    lab.order(*add)
+    restore(lab, backup, backup, backup)
+    for name in (*VOTERS, *STORAGE[:2]):
+        lab.dev("start", name, "--no-wait")
+    insist(lab, "node", "resume", STORAGE[2])
+    insist(lab, "tenant", "create", "beta")
+
+    def works() -> bool:
+        as_fred = ("--config", lab.directory / "admin-fred.toml")
+        return lab.attempt("tenant", "list", *as_fred).returncode == 0
+
+    expect(not works(), "the token outlasts the disk that may know of its removal")
+    expect(lab.attempt(*add).returncode == 0 and within(10, works), "it cannot be added again")
+    expect(lab.attempt(*add).returncode == 1, "a token that works was replaced")

@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use keyfall_crypto::SealingKey;
 use keyfall_net::{Net, Request};
 use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, SweepTotals};
-use keyfall_proto::lease::{CleanReport, StopCleanly};
+use keyfall_proto::lease::{CleanReport, HasLease, StopCleanly};
 use keyfall_proto::view::{ClusterView, Credential};
 use keyfall_sched::Scheduler;
 use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
@@ -269,6 +269,10 @@ impl Member {
 
     pub fn start_renewing(&self) {
         if !self.is_fake() {
+            let leases = self.shared.leases.subscribe();
+            self.shared.finder().net().handle(move |_, HasLease| {
+                std::future::ready(leases.borrow().store.is_held(lease::now()))
+            });
             self.spawn(|shared| async move { shared.keep_fences().await });
             self.spawn(|shared| async move { shared.send_acknowledgements().await });
             self.spawn(|shared| async move { shared.keep_renewing().await });

@@ -262,7 +262,12 @@ pub struct ViewPiece {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListVoters;
 
+/// Does some control give the node that is asked a lease?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasLease;
+
 requests! {
+    HasLease => bool, "member.has-lease", Consensus, [Key], OPEN_TO_ANY_HOST;
     WhichProcess => Option<u64>, "member.which-process", Consensus, [Key, Storage], OPEN_TO_ANY_HOST;
     ListVoters => Vec<(NodeId, String)>, "control.voters", Consensus, [Storage, Key], OPEN_TO_ANY_HOST;
     Register => ControlResult<Registered>, "control.register", Consensus, [Storage, Key], OPEN_TO_ANY_HOST;

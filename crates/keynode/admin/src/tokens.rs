@@ -128,7 +128,7 @@ impl Admins {
     }
 
     /// Each name that has a token, with its entry.
-    pub(crate) fn entries(&self) -> impl Iterator<Item = (&str, &str)> {
+    pub fn entries(&self) -> impl Iterator<Item = (&str, &str)> {
         self.0.keys().filter_map(|name| Some((name.as_str(), self.hash_of(name)?)))
     }
 

@@ -524,6 +524,12 @@ fn name_restorer(Backup(state): &mut Backup, file: &Path, session: &Session) -> 
     state.view.restoration.confirmer =
         entry.clone().filter(|_| state.recovery.may_need_confirmation(&state.view));
     state.view.restoration.restorer = entry;
+    if state.view.restoration.confirmer.is_none() {
+        // Control must know of these to withdraw them, should it give up the only disk that did.
+        for (name, entry) in admins.entries().filter(|it| !state.view.admins.contains_key(it.0)) {
+            state.view.restoration.later_admins.entry(name.into()).or_insert_with(|| entry.into());
+        }
+    }
     Ok(config.token.to_string())
 }
 

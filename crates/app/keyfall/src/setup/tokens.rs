@@ -65,6 +65,12 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let mut admin =
                 NewAdmin { name: name.clone(), role, tenant, expires_at, ..NewAdmin::default() };
             let grant = cluster.grant_for(session, &admin).await?;
+            // The folder does not hear of a token that the cluster withdraws.
+            if cluster.inventory.admins.hash_of(&name).is_some()
+                && cluster.api(session).await.is_ok_and(|(_, names)| !names.contains(&name))
+            {
+                cluster.inventory.admins.remove(&name);
+            }
             let token = (cluster.inventory.admins.add_with(&name, grant)).with_context(|| {
                 format!("{name} has a token; choose another name, or remove it")
             })?;

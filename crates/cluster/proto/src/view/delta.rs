@@ -60,6 +60,8 @@ pub struct ViewDelta {
     ca_bundle: Option<String>,
     #[serde(default, with = "keyfall_types::since_v7")]
     thefts: Changes<u64, Arc<super::Theft>>,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    former_backup_keys: Option<imbl::OrdSet<(String, Fingerprint)>>,
 }
 
 /// The entries of `new` that differ from `old`. Quick if one map was made from the other.
@@ -119,6 +121,7 @@ impl ClusterView {
             leaked_credential_version,
             ca_bundle,
             thefts,
+            former_backup_keys,
         } = self;
         ViewDelta {
             from: old.revision,
@@ -144,6 +147,8 @@ impl ClusterView {
             leaked_credential_version: *leaked_credential_version,
             ca_bundle: ca_bundle.clone(),
             thefts: collect_changes(&old.thefts, thefts),
+            former_backup_keys: (*former_backup_keys != old.former_backup_keys)
+                .then(|| former_backup_keys.clone()),
         }
     }
 
@@ -169,6 +174,8 @@ impl ClusterView {
                 view.leaked_credential_version = delta.leaked_credential_version;
                 apply_changes(&mut view.thefts, &delta.thefts);
                 view.ca_bundle.clone_from(&delta.ca_bundle);
+                view.former_backup_keys =
+                    delta.former_backup_keys.clone().unwrap_or(view.former_backup_keys);
                 view.clocks = delta.clocks.clone().unwrap_or(view.clocks);
                 view.settings = delta.settings.clone().unwrap_or(view.settings);
                 view.pairing = delta.pairing.clone().unwrap_or(view.pairing);

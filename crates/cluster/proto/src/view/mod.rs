@@ -103,6 +103,9 @@ pub struct ClusterView {
     /// By the number of the incident.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub thefts: OrdMap<u64, Arc<Theft>>,
+    /// The keys of forgotten backups, with their places, so that a restore keeps them.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub former_backup_keys: OrdSet<(String, Fingerprint)>,
 }
 
 /// What follows from a restore of control (rule 14).

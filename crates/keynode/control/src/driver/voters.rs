@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use keyfall_net::requests;
 use keyfall_proto::control::{ControlError, ControlResult};
+use keyfall_proto::lease::HasLease;
 use keyfall_proto::operator::{NoVote, NodeChange, Order};
 use keyfall_proto::settings::Genesis;
 use keyfall_proto::view::{ClusterView, NodeKind};
@@ -151,8 +152,8 @@ impl Service {
     }
 
     /// Those of `heard` that claim to have a backup or to run control, and were not restored with this
-    /// node's token. Any of them may be stolen. But as many as most of the founders are believed
-    /// that control runs.
+    /// node's token. Any of them may be stolen. But they are believed that control runs if as many as
+    /// most of the founders say so, or if most storage nodes have a lease.
     async fn strangers(
         &self,
         heard: &BTreeMap<NodeId, Candidate>,
@@ -173,11 +174,24 @@ impl Service {
         if strangers.iter().any(|id| heard[id].is_founded) {
             let ask = |id: &NodeId| self.net.call(*id, IsFounded, ASK_TIMEOUT);
             let answers = join_all(asked.iter().map(ask)).await;
-            if answers.iter().filter(|it| **it == Ok(true)).count() * 2 > founders {
+            if answers.iter().filter(|it| **it == Ok(true)).count() * 2 > founders
+                || self.do_most_have_a_lease(&staged.state().view).await
+            {
                 strangers.retain(|id| !heard[id].is_founded);
             }
         }
         Ok(strangers)
+    }
+
+    /// Asks the storage nodes of a backup's view.
+    async fn do_most_have_a_lease(&self, view: &ClusterView) -> bool {
+        let nodes = view.storage_members().filter(|(id, _)| *id == id.node().first_disk());
+        let ask = nodes.map(|(id, node)| {
+            self.net.set_address(id, &node.address);
+            self.net.call(id, HasLease, ASK_TIMEOUT)
+        });
+        let answers = join_all(ask).await;
+        answers.iter().filter(|it| **it == Ok(true)).count() * 2 > answers.len()
     }
 
     /// `None` if the node is silent.

@@ -18,15 +18,20 @@ type Standing = (StepState, String);
 const NAMES_STAY_EXPOSED: &str = "OBJECT NAMES STAY EXPOSED. Keyfall cannot replace sealing keys.";
 
 /// What holds once the step is done.
-fn result_of(stolen: &Stolen, step: TheftStep) -> &'static str {
+fn result_of(theft: &Theft, step: TheftStep) -> &'static str {
     match step {
-        TheftStep::ShutOut if matches!(stolen, Stolen::StorageNode(_)) => {
+        TheftStep::ShutOut if matches!(theft.stolen(), Stolen::StorageNode(_)) => {
             "The node is evicted, and gets no new key or data. Until then its identity could read and \
              write any object, and fetch the data keys of its own copies. Add a node in its place."
         }
         TheftStep::ShutOut => {
             "The node is evicted, and gets no new key. Add a key node in its place. If its host had a \
              backup key, report that too, with --backup. Withdraw its credentials for any KMS."
+        }
+        TheftStep::BackupKey if theft.backup_keys.as_ref().is_none_or(|it| it.may_be_another) => {
+            "No voter keeps a backup that may be under the stolen key. Control does not know that key, and \
+             may not refuse it, so never use it again. Make backups by hand in a new folder with a new \
+             key, and `keyfall backup forget` the old ones."
         }
         TheftStep::BackupKey => {
             "No voter keeps a backup that may be under the stolen key. That key is refused from now on: make \
@@ -122,11 +127,11 @@ impl Reporter {
                     StepState::Done,
                     format!(
                         "{} That holds only if the thief has got nothing since {} was waived.",
-                        result_of(theft.stolen(), step),
+                        result_of(theft, step),
                         theft.steps()[0]
                     ),
                 ),
-                Some(None) => (StepState::Done, result_of(theft.stolen(), step).into()),
+                Some(None) => (StepState::Done, result_of(theft, step).into()),
                 None if !theft.awaits(step) && step != TheftStep::Webhook => (
                     StepState::Waiting,
                     "A restore has brought back stolen keys that were destroyed. They are still revoked. \

@@ -181,3 +181,30 @@ fn a_certificate_names_a_stolen_backup_that_had_its_key_though_that_is_forgotten
     assert!(names_it(&mut world));
     assert!(!names_it(&mut world), "the thief never had the second version");
 }
+
+#[test]
+fn a_restore_keeps_the_key_of_a_backup_that_was_made_and_forgotten_since() {
+    let mut world = World::new(3);
+    let earlier = world.state.clone();
+    assert!(back_up(&mut world, PLACES[2], new_key(1)));
+    assert!(take(&mut world, PLACES[2], BackupStep::Forget, new_key(1)));
+    let last = Memory::of(world.state.view.clone());
+    world.lose_control(&earlier);
+    (11..14).for_each(|id| world.answer(id, last.clone()));
+    report(&mut world, PLACES[2]);
+    assert!(!back_up(&mut world, PLACES[3], new_key(1)));
+    assert!(back_up(&mut world, PLACES[3], new_key(2)));
+}
+
+#[test]
+fn an_incident_says_that_the_stolen_key_is_refused_only_if_control_knows_it() {
+    for (place, is_known) in [(PLACES[2], true), ("the van", false)] {
+        let mut world = World::new(3);
+        assert!(back_up(&mut world, PLACES[2], new_key(1)));
+        report(&mut world, place);
+        _ = world.apply(Command::FinishStep((1, TheftStep::BackupKey)));
+        let advice = &world.reporter().incidents()[0].steps[0].advice;
+        assert_eq!(advice.contains("is refused from now on"), is_known, "{advice}");
+        assert_eq!(advice.contains("does not know that key"), !is_known, "{advice}");
+    }
+}

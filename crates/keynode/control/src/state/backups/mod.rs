@@ -124,10 +124,16 @@ impl Backups {
         if !is_published && view.format >= FormatVersion::V6 {
             view.backup_places = places().map(|(place, it)| (place.clone(), it)).collect();
         }
+        if view.former_backup_keys != self.former_keys {
+            view.former_backup_keys = self.former_keys.clone();
+        }
     }
 
     /// A folder that was first used after the restored backup may hold any key, destroyed ones too.
     pub(super) fn take_backup_places(&mut self, view: &mut ClusterView, later: &ClusterView) {
+        for (place, key) in &later.former_backup_keys {
+            self.keep_former_keys(place, Some(*key));
+        }
         for (place, theirs) in &later.backup_places {
             if !self.by_place.contains_key(place) && self.by_place.len() < MAX_BACKUPS {
                 let destruction = view.next_revision();

@@ -37,6 +37,7 @@ impl State {
             cluster_keys: _,
             restoration: _,
             backup_places: _,
+            former_backup_keys: _,
             credential_leads: _,
             leaked_credential_version,
             thefts,

@@ -127,7 +127,9 @@ impl State {
             && self.recovery.has_given_up_a_disk(&self.view)
             && self.format() >= FormatVersion::V8
         {
-            for (name, token) in self.view.admins.clone() {
+            let later = self.view.restoration.later_admins.clone();
+            let later = later.into_iter().map(|(name, token)| (name, Some(token)));
+            for (name, token) in self.view.admins.clone().into_iter().chain(later) {
                 if token.is_some() && token != restorer {
                     let why = "since a disk that was given up may know of its removal";
                     access::withdraw_admin(cx!(self), &name, why);
@@ -154,9 +156,10 @@ impl State {
             }
             Command::ChangeNode { order, node, change: NodeChange::Resume } => {
                 let disks = self.view.members_meant_by(*node);
-                // The operator means that the disk is gone, and not that the node is welcome.
+                // The operator means that the disk is gone, and not that the node is welcome. Another
+                // disk may have shown its eviction since `status` gave that advice.
                 let only_gives_up = disks.iter().any(|id| {
-                    self.recovery.awaits_disk_of(*id)
+                    (self.view.awaits_disks() || self.recovery.awaits_disk_of(*id))
                         && (self.members[id].stays_out || self.view.is_with_thief(*id))
                 });
                 self.give_up_on(&order.actor, &disks);

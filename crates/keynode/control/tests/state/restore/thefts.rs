@@ -2,7 +2,7 @@
 
 use keyfall_control::state::Command;
 use keyfall_member::Memory;
-use keyfall_proto::operator::{Administer, Administration, NodeChange};
+use keyfall_proto::operator::{Administer, Administration, NodeChange, StepWaiver};
 use keyfall_proto::view::Stolen;
 use keyfall_types::NodeId;
 
@@ -42,4 +42,58 @@ fn giving_up_a_disk_withdraws_every_token_but_the_restorers() {
         let expected: &[&str] = if gives_up { &["olga"] } else { &["erin", "olga"] };
         assert_eq!(Vec::from_iter(world.state.view.token_names()), expected);
     }
+}
+
+#[test]
+fn giving_up_a_disk_withdraws_a_token_that_was_added_since_the_backup() {
+    let mut world = World::new(3);
+    let mut backup = world.state.clone();
+    backup.view.restoration.restorer = Some("olga".into());
+    let adopt = |world: &mut World, name: &str| {
+        let change = Administration::AdoptAdmin { name: name.into(), token_hash: name.into() };
+        world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+    };
+    ["olga", "fred"].into_iter().for_each(|name| adopt(&mut world, name));
+    let last = Memory::of(world.state.view.clone());
+    world.lose_control(&backup);
+    [11, 12].into_iter().for_each(|id| world.answer(id, last.clone()));
+    world.change_node(13, NodeChange::Resume).unwrap();
+    ["olga", "fred"].into_iter().for_each(|name| adopt(&mut world, name));
+    assert_eq!(Vec::from_iter(world.state.view.token_names()), ["olga"]);
+}
+
+/// Node 14 was stolen and evicted after the backup. It is given up once these have answered.
+fn stays_stolen_when_given_up_after(answering: &[u32]) -> bool {
+    let mut world = World::new(4);
+    let backup = world.state.clone();
+    let administer = |world: &mut World, change| {
+        world.apply(Command::Administer(Administer { order: order(), change })).unwrap();
+    };
+    world.kill(14);
+    administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(14))));
+    world.change_node(14, NodeChange::Evict).unwrap();
+    world.finish_departures();
+    let steps = world.state.view.thefts[&1].steps().to_vec();
+    let waiver = StepWaiver { incident: 1, steps, reason: "Told".into() };
+    administer(&mut world, Administration::WaiveSteps(waiver));
+    let last = Memory::of(world.state.view.clone());
+    world.lose_control(&backup);
+    answering.iter().for_each(|id| world.answer(*id, last.clone()));
+    _ = world.change_node(14, NodeChange::Resume);
+    (11..14).for_each(|id| world.answer(id, last.clone()));
+    world.state.view.is_with_thief(NodeId(14))
+}
+
+#[test]
+fn while_a_disk_is_awaited_no_order_to_give_one_up_ends_a_theft() {
+    for answering in [&[][..], &[11], &[11, 12]] {
+        assert!(stays_stolen_when_given_up_after(answering), "after {answering:?}");
+    }
+}
+
+#[test]
+#[should_panic = "open bug: giving-up-a-disk-ends-a-theft"]
+fn an_order_to_give_up_a_disk_ends_no_theft_though_the_wait_has_just_ended() {
+    let stays_stolen = stays_stolen_when_given_up_after(&[11, 12, 13]);
+    assert!(stays_stolen, "open bug: giving-up-a-disk-ends-a-theft");
 }
