@@ -82,7 +82,7 @@ impl Tally {
         self.answered() + self.wrong + self.refused_ms.len() + self.failed.values().sum::<usize>()
     }
 
-    fn are_all_served(&self) -> bool {
+    pub fn are_all_served(&self) -> bool {
         self.answered() > 0 && self.answered() == self.requests()
     }
 
