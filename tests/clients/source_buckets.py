@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import uuid
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING, Any
@@ -44,16 +45,19 @@ class Source:
         answer = self.s3.put_object(**where, **more)
         return where | {"VersionId": answer.get("VersionId", "null")}
 
-    def put_parts(self, key: str, sizes: list[int], **more: Any) -> None:
+    def put_parts(
+        self, key: str, sizes: list[int], numbers: Sequence[int] = (), /, **more: Any
+    ) -> None:
         upload: dict[str, Any] = {"Bucket": self.name, "Key": key}
         upload["UploadId"] = self.s3.create_multipart_upload(**upload, **more)["UploadId"]
-        parts: Any = [
-            {
-                "PartNumber": n,
-                "ETag": self.s3.upload_part(**upload, PartNumber=n, Body=os.urandom(size))["ETag"],
-            }
-            for n, size in enumerate(sizes, 1)
-        ]
+        algorithm: Any = {name: more[name] for name in more.keys() & {"ChecksumAlgorithm"}}
+        told = ["ETag", *(f"Checksum{it}" for it in algorithm.values())]
+        parts: Any = []
+        for n, size in zip(numbers or range(1, len(sizes) + 1), sizes, strict=True):
+            sent = self.s3.upload_part(**upload, **algorithm, PartNumber=n, Body=os.urandom(size))
+            parts.append(
+                {"PartNumber": n} | {name: it for name, it in sent.items() if name in told}
+            )
         self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
 
     def delete(self, key: str) -> None:

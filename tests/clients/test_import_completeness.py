@@ -851,6 +851,65 @@ def test_the_parts_of_an_object_add_up_though_the_source_does_not_tell_them(
     assert s3.head_object(Bucket=source.name, Key="parts", PartNumber=2)["ContentLength"] == 7
 
 
+@pytest.mark.parametrize("name", ["minio", "weed"])
+def test_parts_keep_their_sizes_whatever_numbers_their_upload_skipped(
+    name: str, request: pytest.FixtureRequest, tenant: Tenant
+) -> None:
+    store: Minio = request.getfixturevalue(name)
+    source, s3 = Source(store, locked=False), tenant.client()
+    sizes = [5 * MIB + 1, 5 * MIB + 2, 5 * MIB + 3, 9]
+    numberings = {"gap": [1, 3, 4, 5], "late": [2, 3, 4, 5], "far": [10, 20, 30, 10_000]}
+    for key, numbers in numberings.items():
+        source.put_parts(key, sizes, numbers)
+
+    assert store.run_import(tenant, source.option, "--verify")[1] == []
+
+    for key in numberings:
+        parts = [s3.head_object(Bucket=source.name, Key=key, PartNumber=n) for n in range(1, 5)]
+        assert [it["ContentLength"] for it in parts] == sizes
+
+
+def test_a_list_of_parts_is_read_page_by_page(minio: Minio, tenant: Tenant) -> None:
+    source, sizes = Source(minio, locked=False), {1: 5 * MIB + 1, 3: 5 * MIB + 2, 7: 9}
+    source.put_parts("parts", list(sizes.values()), list(sizes))
+
+    def lists_one_part(request: BaseHTTPRequestHandler) -> bool:
+        if "?attributes" not in request.path:
+            return False
+        n = min(n for n in sizes if n > int(request.headers["x-amz-part-number-marker"]))
+        page = (
+            f"<NextPartNumberMarker>{n}</NextPartNumberMarker><Part><Size>{sizes[n]}</Size></Part>"
+        )
+        request.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n<ObjectParts>{page}</ObjectParts>".encode())
+        return True
+
+    with meddling(minio, lists_one_part) as proxy:
+        assert proxy.run_import(tenant, source.option, "--verify")[1] == []
+
+    part = tenant.client().head_object(Bucket=source.name, Key="parts", PartNumber=2)
+    assert (part["PartsCount"], part["ContentLength"]) == (3, sizes[3])
+
+
+def lacks_attributes(request: BaseHTTPRequestHandler) -> bool:
+    return "?attributes" in request.path and refuse(request, 403, "AccessDenied")
+
+
+def test_skipped_numbers_stop_no_copy_from_a_source_that_lists_no_parts(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source = Source(minio, locked=False)
+    source.put_parts("parts", [5 * MIB, 5 * MIB, 9], [1, 3, 7])
+
+    with meddling(minio, lacks_attributes) as proxy:
+        assert proxy.run_import(tenant, source.option, "--verify")[1] == []
+
+    source.assert_same_in(tenant)
+    assert (
+        tenant.client().head_object(Bucket=source.name, Key="parts", PartNumber=1)["PartsCount"]
+        == 1
+    )
+
+
 def ids_in(listing: bytes) -> list[bytes]:
     return re.findall(rb"<VersionId>(.*?)<", listing)
 
@@ -975,6 +1034,24 @@ def test_an_object_in_parts_keeps_its_checksum_or_is_named(
         assert ours.get(name) == theirs.get(name, "none")
     [line] = store.run_import(earlier, env=env)[1]
     assert line["problem"].startswith("its checksum differs")
+
+
+def test_no_new_copy_is_advised_for_a_checksum_that_none_can_have(
+    minio: Minio, tenant: Tenant
+) -> None:
+    source = Source(minio, locked=False)
+    for key, numbers in {"parts": [1, 2, 3], "untold": [1, 3, 7]}.items():
+        source.put_parts(key, [5 * MIB, 5 * MIB, 9], numbers, ChecksumAlgorithm="SHA256")
+    # MinIO's copy has one part, and the composite checksum of the original.
+    source.s3.copy_object(Bucket=source.name, Key="copy", CopySource=f"{source.name}/parts")
+
+    line = "it was copied without its checksum. To accept that, give `--without checksum`"
+    with meddling(minio, lacks_attributes) as proxy:
+        for options in ([], ["--verify"]):
+            problems = proxy.run_import(tenant, source.option, *options)[1]
+            assert {it["key"]: it["problem"] for it in problems} == {"copy": line, "untold": line}
+        assert proxy.run_import(tenant, source.option, "--without=checksum", "--final")[1] == []
+    source.assert_same_in(tenant)
 
 
 def test_a_later_run_follows_a_change_to_compliance(minio: Minio, tenant: Tenant) -> None:

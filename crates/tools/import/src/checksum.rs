@@ -1,9 +1,10 @@
 //! The checksum that a version was uploaded with, which applications may have recorded.
 
 use http::HeaderMap;
-use keyfall_s3_client::Request;
+use keyfall_s3_client::{Entry, Request};
 
 use crate::description::text;
+use crate::parts::{self, Parts};
 
 /// For `--without`.
 pub(crate) const CHECKSUM: &str = "checksum";
@@ -15,7 +16,7 @@ pub(crate) struct Checksum {
     /// Without the count of parts.
     value: String,
     /// It is made of the parts' checksums.
-    pub is_composite: bool,
+    is_composite: bool,
 }
 
 /// Makes a GET or a HEAD show it.
@@ -37,8 +38,16 @@ impl Checksum {
         Some(Self { algorithm, value: value.into(), is_composite })
     }
 
+    /// Whether a copy of `version` can have it. `own_parts` are those that the source tells.
+    pub fn can_be_kept(&self, version: &Entry, own_parts: Option<&Parts>) -> bool {
+        match parts::are_needed(version) {
+            true => own_parts.is_some() || self.fits_any_parts(),
+            false => !self.is_composite,
+        }
+    }
+
     /// Whether an upload in other parts than the source's gives it too.
-    pub fn fits_any_parts(&self) -> bool {
+    fn fits_any_parts(&self) -> bool {
         !self.is_composite && self.algorithm.starts_with("crc")
     }
 

@@ -15,7 +15,7 @@ use crate::checksum::{self, CHECKSUM, Checksum};
 use crate::description::{Description, text};
 use crate::history::{etag_of, id_of};
 use crate::listing::Store;
-use crate::parts::{self, MAX_PUT_BYTES, PARTS_AT_ONCE, Parts};
+use crate::parts::{self, PARTS_AT_ONCE, Parts};
 use crate::retry::Failure::{self, Source, Target};
 
 const LEAST_BYTES_PER_S: u64 = 32 << 10;
@@ -67,8 +67,7 @@ impl Append<'_> {
             let delete = self.with_origin(self.to_key(Method::DELETE))?;
             return self.target.send(delete).await.map(|_| None).map_err(Target);
         }
-        let has_parts = parts::count_in_etag(self.version).is_some();
-        let description = match has_parts || self.version.size > MAX_PUT_BYTES {
+        let description = match parts::are_needed(self.version) {
             true => Box::pin(self.in_parts()).await?,
             false => self.whole().await?,
         };
@@ -129,7 +128,7 @@ impl Append<'_> {
         let (_permit, size) = (self.bucket.import.transfers.acquire().await, self.version.size);
         let download = self.download(checksum::ask_for(self.to_source(Method::GET)), size).await?;
         let mut description = self.describe(&download.headers).await?;
-        description.drop_checksum_unless(|it| !it.is_composite);
+        description.drop_checksum_unless(|it| it.can_be_kept(self.version, None));
         let mut put = self.with_origin(description.add_to(self.to_key(Method::PUT)))?;
         if let Ok(md5) = hex::decode(etag_of(self.version))
             && self.checks_etag(&download.headers)
@@ -155,7 +154,7 @@ impl Append<'_> {
         let count = parts::count_in_etag(self.version).map(usize::from);
         let checks_etag = original.as_ref().is_some_and(|it| Some(it.len()) == count)
             && self.checks_etag(&head.headers);
-        description.drop_checksum_unless(|it| original.is_some() || it.fits_any_parts());
+        description.drop_checksum_unless(|it| it.can_be_kept(self.version, original.as_ref()));
         let parts = original.unwrap_or_else(|| parts::even(self.version.size));
         let upload = self.start_upload(&description).await?;
         let outcome =

@@ -141,12 +141,15 @@ fn unreadable(kind: &str, why: &str) -> Error {
 }
 
 /// `None` if the store ignores `kind`, and so sends the object. A refusal says what was asked for.
-async fn ask(
+pub(crate) async fn ask(
     side: Side<'_>,
     version: &Entry,
     kind: &'static str,
+    headers: &[(&'static str, &str)],
 ) -> Result<Option<Response>, Error> {
-    let mut answer = side.store.download(side.request(Method::GET, version).query(kind, "")).await;
+    let get = side.request(Method::GET, version).query(kind, "");
+    let get = headers.iter().fold(get, |get, &(name, value)| get.header(name, value));
+    let mut answer = side.store.download(get).await;
     if let Err(Error::Refused { message, .. }) = &mut answer {
         *message = cannot_read(kind, message);
     }
@@ -184,7 +187,7 @@ async fn tags(
     }
     let says_none = |error: &Error| matches!(error.code(), "NotImplemented" | "NoSuchTagSet");
     let is_tagging = |answer: &Response| answer.root().is_ok_and(|root| root.name == "Tagging");
-    match ask(side, version, "tagging").await {
+    match ask(side, version, "tagging", &[]).await {
         Ok(Some(answer)) if is_tagging(&answer) => {
             Ok(answer.texts("Key")?.into_iter().zip(answer.texts("Value")?).collect())
         }
@@ -207,7 +210,7 @@ async fn lock<const N: usize>(
     if !side.may_hide_locks || values.iter().any(Option::is_some) {
         return Ok(values);
     }
-    let answer = match ask(side, version, kind).await {
+    let answer = match ask(side, version, kind, &[]).await {
         Err(error) if NO_LOCK.contains(&error.code()) => return Ok(values),
         answer => answer?.ok_or_else(|| unreadable(kind, "the object came instead"))?,
     };

@@ -104,6 +104,13 @@ async fn copy_and_compare(key: Key, current: Result<(), Failure>) -> anyhow::Res
     key.bucket.note(key.versions.last(), outcome).map(drop)
 }
 
+/// For what no copy can have, so that copying it again would not help.
+fn copied_without(lost: &str) -> Failure {
+    Failure::not_carried(format!(
+        "it was copied without its {lost}. To accept that, give `--without {lost}`"
+    ))
+}
+
 impl Key {
     /// Fails with `why`, and lets the operator delete the version.
     async fn condemn(&self, version: &Entry, why: impl Into<String>) -> Result<(), Failure> {
@@ -193,15 +200,18 @@ impl Key {
                 let why =
                     format!("its parts differ; {COPY_AGAIN}, or give `--without {}`", parts::PARTS);
                 return self.condemn(version, why).await;
-            } else if wanted.checksum.as_ref().is_some_and(|it| !it.is_same(held.checksum.as_ref()))
+            } else if let Some(checksum) = &wanted.checksum
+                && !checksum.is_same(held.checksum.as_ref())
             {
+                let own_parts = parts::read(bucket, Store::Source, version).await?;
+                if !checksum.can_be_kept(version, own_parts.as_ref()) {
+                    return Err(copied_without(CHECKSUM));
+                }
                 let why =
                     format!("its checksum differs; {COPY_AGAIN}, or give `--without {CHECKSUM}`");
                 return self.condemn(version, why).await;
             } else if let Some(lost) = wanted.not_carried {
-                return Err(Failure::not_carried(format!(
-                    "it was copied without its {lost}. To accept that, give `--without {lost}`"
-                )));
+                return Err(copied_without(lost));
             }
         }
         import.counts.lock().versions_verified += u64::from(import.options.verifies);
