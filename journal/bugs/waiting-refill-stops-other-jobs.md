@@ -8,4 +8,4 @@
 
 **Proposed fix.** Let a member that is still refilling confirm the shards that it has, as a deputy does.
 
-**Test.** `test_a_refill_that_waits_for_a_shard_holds_up_no_other_tenants_job` is expected to fail.
+**Test.** None yet. One under 4+2 failed another tenant's reads on two nodes and emptied a third. It showed the bug in 19 runs of 20, and why the job once ended is not known, so it cannot be an expected failure.

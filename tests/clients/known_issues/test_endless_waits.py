@@ -17,7 +17,7 @@ from cluster import MIB
 
 from .faults import failing, found_on_small_disks
 from .lab import Bucket, Lab
-from .scenes import acme, insist, problems, replace_disk
+from .scenes import acme, insist, replace_disk
 from .test_stuck_ranges import kill_at_once
 from .verdicts import expect, expect_end, open_bug, require, within
 
@@ -207,28 +207,6 @@ def test_a_node_whose_disk_was_once_replaced_is_drained_after_a_write_off(lab: L
         lambda: lab.member(leaver)["state"] == "drained",
         lambda: not lab.member(leaver)["groups"],
         "its groups have moved, and the drain does not end",
-    )
-
-
-@open_bug("waiting-refill-stops-other-jobs")
-def test_a_refill_that_waits_for_a_shard_holds_up_no_other_tenants_job(lab: Lab) -> None:
-    bucket = coded(lab, "4+2")
-    lab.bucket("other").store(40, 200_000)
-    (segment, _), *_ = records(lab, "storage-1")
-    bad = failing(lab, "read", f"*/{segment.name.split('-')[0]}-*.seg", "error", offset=-1)
-    bucket.store(40, 200_000)
-    for name in ("storage-2", "storage-3"):
-        lab.restart_with(name, bad.env)
-    lab.settle()
-    bad.begin()
-    replace_disk(lab, "storage-4")
-
-    lab.begin_job("acme")
-
-    expect_end(
-        lambda: lab.is_done("acme"),
-        lambda: "repair-waits" in problems(lab),
-        "all of the tenant's shards read, and its job stands",
     )
 
 
