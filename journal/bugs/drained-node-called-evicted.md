@@ -11,3 +11,5 @@ A model-run test of an operator's tasks found it.
 **Not done.** The drain does not erase the catalog's files, which hold sealed names and no contents. The manual says so.
 
 **Test.** `a_node_is_drained_only_once_its_disk_is_empty_and_then_is_not_outstanding`.
+
+An earlier script, of a removed disk that `node resume` revived, required the state `evicted` before its trigger. With `drained` and not up in its place, it holds.

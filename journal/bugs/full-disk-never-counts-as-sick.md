@@ -8,4 +8,4 @@
 
 **Proposed fix.** Probe a block that exists, and read it even if the write finds no space.
 
-**Test.** `test_a_job_ends_beside_a_failing_disk_with_no_free_block` is expected to fail.
+**Test.** None yet. One kept a small disk full and failed its reads. The job ended in one run of ten, perhaps because a block was free for a moment, so it cannot be an expected failure.

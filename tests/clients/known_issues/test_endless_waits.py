@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import os
 import re
-import threading
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -15,7 +13,7 @@ import pytest
 import raw
 from cluster import MIB
 
-from .faults import failing, found_on_small_disks
+from .faults import failing
 from .lab import Bucket, Lab
 from .scenes import acme, insist, replace_disk
 from .test_stuck_ranges import kill_at_once
@@ -129,50 +127,6 @@ def test_a_job_ends_beside_torn_records_of_a_dead_gateway(lab: Lab) -> None:
     lab.order("settings", "set", "evict_after=5s")
 
     expect_end(lambda: lab.is_done("acme"), are_sick, "the dead node stays, and the job stands")
-
-
-@contextmanager
-def kept_full(volume: Path) -> Iterator[None]:
-    """Another program takes each block that comes free."""
-    stop = threading.Event()
-
-    def take() -> None:
-        with (volume / "foreign").open("ab", buffering=0) as file:
-            while not stop.wait(0.005):
-                with suppress(OSError):
-                    while file.write(bytes(MIB)):
-                        pass
-
-    thread = threading.Thread(target=take)
-    thread.start()
-    try:
-        yield
-    finally:
-        stop.set()
-        thread.join()
-
-
-@open_bug("full-disk-never-counts-as-sick")
-def test_a_job_ends_beside_a_failing_disk_with_no_free_block(lab: Lab) -> None:
-    bad = failing(lab, "read", "*/storage-4/data/segments/*", "error", offset=-1)
-    found_on_small_disks(lab, 128, zones="abcd", env=bad.env)
-    lab.bucket("acme").store(30)
-    lab.settle()
-    lab.dev("stop", "storage-4")
-    (lab.data("storage-4") / "segments/ballast").unlink()
-
-    with kept_full(lab.data("storage-4")):
-        lab.start("storage-4", bad.env)
-        require(within(60, lambda: "space" in lab.member("storage-4")["troubles"]), "it has space")
-        bad.begin()
-        lab.order("settings", "set", "evict_after=5s")
-        lab.begin_job("acme")
-
-        expect_end(
-            lambda: lab.is_done("acme"),
-            lambda: has_stuck_sweep(lab, "storage-4"),
-            "the node counts only as full, and the job stands",
-        )
 
 
 @open_bug("drain-keeps-written-off-shard")

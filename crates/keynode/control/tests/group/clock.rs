@@ -52,15 +52,12 @@ async fn a_voter_that_ran_on_through_an_outage_does_not_leap_the_clock_when_it_l
         while let leader = cluster.leader().await
             && !is_wanted(leader)
         {
-            // The voter that is not wanted misses some entries, or the same two could win by turns.
-            if let Some(rival) = KEY_NODES.into_iter().find(|id| *id != leader && !is_wanted(*id)) {
-                cluster.network.cut(NodeId(leader), NodeId(rival));
-                sleep(LEASE / 2).await;
-            }
             let others = KEY_NODES.into_iter().chain(STORAGE).filter(|id| *id != leader);
             others.for_each(|id| cluster.network.cut(NodeId(leader), NodeId(id)));
             sleep(LEASE).await;
             cluster.network.heal();
+            // A node that was cut off may be marked as limping, and gives up any lead until that ends.
+            sleep(6 * LEASE).await;
             cluster.settle().await;
         }
     };
