@@ -163,8 +163,10 @@ def test_an_hour_that_was_closed_while_the_clocks_were_ahead_is_closed_again(lab
 def pass_an_hour_twice(lab: Lab, closed_at: int, read_at: int) -> tuple[Counter[str], list[Any]]:
     """Works in an hour that is closed already. Both times are in minutes after that hour's end."""
     clock = WallClock(lab)
-    # The hour must not end during the test. Clients may be some minutes off.
-    behind = 420 if time.time() % HOUR > HOUR - 420 else 0
+    # The hour must not end during the test, and is reopened only from five past. Clients may be
+    # some minutes off.
+    second = time.time() % HOUR
+    behind = 420 if second > HOUR - 420 else -330 if second < 330 else 0
     end = (int(time.time() - behind) // HOUR + 1) * HOUR
 
     def restart(at: float) -> None:
