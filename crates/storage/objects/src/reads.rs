@@ -70,7 +70,10 @@ fn select(object: &Object, parts: &[Part], selection: Selection) -> Option<Selec
             (start..start + part.size, part.checksum.clone())
         }
     };
-    Some(Selected { bytes, part_checksum, parts: parts.len() as u16, ..Selected::default() })
+    let stored = parts.len() as u16;
+    let etag_misleads = matches!(selection, Selection::Part(_)) && stored != object.etag.parts;
+    let parts = if etag_misleads { stored } else { 0 };
+    Some(Selected { bytes, part_checksum, parts, ..Selected::default() })
 }
 
 fn pieces(object: &Object, parts: &[Part], wanted: &Range<u64>) -> Vec<Piece> {

@@ -262,7 +262,7 @@ fn describe_selection(
         set(headers, "x-amz-checksum-type", checksum::type_name(whole.kind));
     }
     if matches!(selection, Selection::Part(_)) && object.etag.parts > 0 {
-        // A node of format 7 does not count them.
+        // The catalog gives a count only where the ETag's is wrong.
         let parts = match (object.layout, selected.parts) {
             (Layout::Whole(_), _) => 1,
             (Layout::Parts(_), 0) => object.etag.parts,

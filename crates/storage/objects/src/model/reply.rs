@@ -170,8 +170,8 @@ pub struct Selected {
     pub first: ChunkPage,
     /// What follows `first` and its `rest`.
     pub later: Vec<Piece>,
-    /// How many parts the object is stored in, if one was selected. An imported ETag may name another
-    /// number. Zero if it is stored whole.
+    /// How many parts the object is stored in, if one was selected and an imported ETag names another
+    /// number. It is zero otherwise, since a gateway of format 7 cannot read a reply that has it.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub parts: u16,
 }

@@ -597,7 +597,7 @@ fn a_guarded_import_changes_nothing_once_its_bucket_is_open() {
 
 #[test]
 fn an_imported_object_has_the_parts_that_it_is_stored_in_unless_its_etag_names_none() {
-    for (in_etag, expected) in [(0, (0..30, 0)), (5, (0..10, 2))] {
+    for (in_etag, expected) in [(0, (0..30, 0)), (2, (0..10, 0)), (5, (0..10, 2))] {
         let (mut ranges, upload) = (Ranges::with_bucket(false), UploadId([1; 16]));
         let (checksum, attributes, keeps_steady_time) = Default::default();
         let start = ObjectChange::StartUpload { upload, checksum, attributes, keeps_steady_time };
@@ -619,6 +619,9 @@ fn an_imported_object_has_the_parts_that_it_is_stored_in_unless_its_etag_names_n
 
         let found = ranges.find("a", None, Wanted::Chunks(Selection::Part(1))).unwrap();
         assert_eq!(found.selected.map(|it| (it.bytes, it.parts)), Some(expected));
+        // A count would keep a gateway of format 7 from reading the reply.
+        let whole = ranges.find("a", None, Wanted::Chunks(Selection::All)).unwrap();
+        assert_eq!(whole.selected.map(|it| it.parts), Some(0));
     }
 }
 
