@@ -16,7 +16,15 @@ The rejected options were reasoned about, and not built.
 
 At first a place changed hands in one step. Control then marked at most 8 of 24 stalling nodes, but in two runs 9 and 10 failed `/readyz` in one pass over them: it met both the old holder and the new. So would a load balancer. A place now stays vacant for 3 s.
 
-A node that answers no probe is marked in any case, since its silence would otherwise count against its partners. It takes a place, and may so end another's mark, even a sick node's. That node's 30 s then begin again.
+A node that answers no probe was at first marked in any case, since its silence would otherwise count against its partners. In an overload that is every node: 93 of 100 in the crowd.
+
+| Option | Why, or why not |
+|---|---|
+| Keep probes open for longer, so that late answers count | It moves the bar, and gives no bound. Handshakes after a power cut can outlast any timeout |
+| Mark nobody if over a third are silent | The sound nodes would find most partners silent, call themselves sick, and fail `/readyz` |
+| **The cap holds for all. While over a quarter are marked for their answers, no node calls itself cut off** | Chosen. It needs no new field in the view. `status` names the silent nodes that have no mark |
+
+The rule that `/readyz` passes again once half are marked is gone with that. So where all nodes are silent, an arbitrary third now fails it, and before none did.
 Slow further disks have places of their own. Otherwise two worn disks among six nodes would use up all.
 
 ## Whose link it is
@@ -30,4 +38,10 @@ Slow further disks have places of their own. Otherwise two worn disks among six 
 A report holds three peers, and they were those with the lowest ids. Four nodes that all miss half the cluster would then name the same three, which would have most links. So each node now names a sample of its own, and a node whose probes all fail is blamed first.
 If over a third of the reports are full, nobody is blamed, as before: two zones may be cut from each other.
 
-**Not done.** A mark for late answers still moves every lead, however many are marked, and control's own. The mark does not say whether its symptom is dire.
+## Whether a mark moves leads
+
+A mark does not say whether its symptom is dire, and an overload shows as late answers or as none. So both kinds leave the leads in place while over three nodes have such a mark, and over a tenth of those in the other zones.
+The node's own zone is left out, since load strikes all zones alike: a zone with a lossy uplink still gives up everything. A slow disk, broken links and sickness move the leads as before.
+A leader that really takes no calls is replaced by Raft, and one that stalls by `succession`, which has damping.
+
+Control's leader follows the same rule, and also stays while its limit on requests is in force. A leader that dies still takes that limit with it.

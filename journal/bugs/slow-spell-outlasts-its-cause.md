@@ -8,4 +8,4 @@
 
 **Proposed fix.** Let a voter with no leader hold a call. Give pings one budget, and judgements one queue. Refuse requests for a silent range before their chunks are written.
 
-**Tests.** Two in [the crowd](../slow-spell.md) are expected to fail. In `a_hundred_busy_nodes_recover_from_a_slow_spell`, nodes with 0.2 cores serve nothing 20 s after the spell, with 14.5 calls a request against 4.9 before. With 0.22 cores they have nearly recovered by then. `a_slow_spell_gets_at_most_a_third_marked` has 93 marks.
+**Tests.** Two in [the crowd](../slow-spell.md) are expected to fail. In `a_hundred_busy_nodes_recover_from_a_slow_spell`, nodes with 0.2 cores serve nothing 20 s after the spell, with 14.5 calls a request against 4.9 before. With 0.22 cores they have nearly recovered by then.

@@ -399,7 +399,8 @@ impl Shared {
         let partners = self.partners(view);
         let silent = unexplained(view, &partners, |node| self.finder().net().is_silent(node));
         let since = &mut self.reports.lock().cut_off_since;
-        *since = (silent.len() * 2 > partners.len()).then(|| since.unwrap_or_else(Instant::now));
+        let is_cut_off = silent.len() * 2 > partners.len() && !view.may_have_unmarked_silence();
+        *since = is_cut_off.then(|| since.unwrap_or_else(Instant::now));
         let lasted = since.map_or(Duration::ZERO, |since| since.elapsed());
         (lasted > view.settings.lease * 5 / 4).then(|| {
             let name = |node: &WholeNode| {

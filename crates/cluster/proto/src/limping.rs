@@ -7,9 +7,12 @@ use keyfall_net::requests;
 use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::view::{ClusterView, count_nodes};
+use crate::view::{ClusterView, Node, NodeKind, count_nodes};
 
 const NODES_PER_CULPRIT: usize = 4;
+/// Load may be why nodes answer late if over one in so many does, and more than a few.
+const NODES_PER_LATE_ONE: usize = 10;
+const FEW_LATE_NODES: usize = 3;
 
 /// Comes back as it was sent. It needs no disk and no third node, so a wait is the peer's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,15 +74,47 @@ pub fn have_common_cause(suspects: usize, nodes: usize) -> bool {
 impl ClusterView {
     /// Of the storage nodes that are up: how many limp, and how many there are.
     pub fn limping_storage(&self) -> (usize, usize) {
-        let up = || self.nodes.keys().copied().filter(|id| self.is_storage(*id) && self.is_up(*id));
-        (count_nodes(up().filter(|id| self.condition(*id).limp.is_some())), count_nodes(up()))
+        self.count_limping(|_| true, |_| true)
     }
 
-    /// Why clients should go to another node. Once most limp, the rest could not take them all.
-    pub fn limp_to_avoid(&self, node: NodeId) -> Option<Limp> {
-        let limp = self.condition(node).limp?;
-        let (limping, all) = self.limping_storage();
-        (!self.is_storage(node) || limping * 2 <= all).then_some(limp)
+    fn count_limping(
+        &self,
+        is_among: impl Fn(&Node) -> bool,
+        counts: impl Fn(Symptom) -> bool,
+    ) -> (usize, usize) {
+        let up = || {
+            let up = self.nodes.iter().filter(|(_, it)| it.kind == NodeKind::Storage && it.up);
+            up.filter(|(_, node)| is_among(node)).map(|(id, _)| *id)
+        };
+        let limps = |id: &NodeId| self.condition(*id).limp.is_some_and(|it| counts(it.symptom));
+        (count_nodes(up().filter(limps)), count_nodes(up()))
+    }
+
+    /// Whether so many are marked for their answers that others may lack only a place for a mark.
+    pub fn may_have_unmarked_silence(&self) -> bool {
+        let (limping, all) = self.count_limping(|_| true, Symptom::is_of_answers);
+        have_common_cause(limping, all)
+    }
+
+    /// Whether the node is not sick, and has a mark that a lack of CPU could explain.
+    pub fn only_answers_late(&self, node: NodeId) -> bool {
+        let condition = self.condition(node);
+        !condition.sick && condition.limp.is_some_and(|limp| limp.symptom.is_of_answers())
+    }
+
+    /// Whether it is one of many such. Then it keeps its leads, or their next holders would be marked.
+    ///
+    /// Load strikes all zones alike, so the marks of its own do not count, unless that has most nodes.
+    pub fn answers_late_among_many(&self, node: NodeId) -> bool {
+        if !self.only_answers_late(node) {
+            return false;
+        }
+        let zone =
+            self.nodes.get(&node).filter(|it| it.kind == NodeKind::Storage).map(|it| &it.zone);
+        let everywhere = self.count_limping(|_| true, Symptom::is_of_answers);
+        let elsewhere = self.count_limping(|it| Some(&it.zone) != zone, Symptom::is_of_answers);
+        let (limping, all) = if elsewhere.1 * 2 >= everywhere.1 { elsewhere } else { everywhere };
+        everywhere.0 > FEW_LATE_NODES && limping * NODES_PER_LATE_ONE > all
     }
 }
 
@@ -92,6 +127,11 @@ pub enum Symptom {
 }
 
 impl Symptom {
+    /// A probe that waits over a second counts as unanswered, so an overload shows as either.
+    const fn is_of_answers(self) -> bool {
+        matches!(self, Self::NoAnswers | Self::LateAnswers)
+    }
+
     pub const fn cause(self) -> &'static str {
         match self {
             Self::NoAnswers => "it reaches control, but does not answer other nodes",

@@ -147,7 +147,7 @@ impl Node {
             Err("no lease: control cannot be reached".into())
         } else if member.is_denied_keys() {
             Err("evicted: see `keyfall node list`".into())
-        } else if let Some(limp) = member.view().limp_to_avoid(member.me()) {
+        } else if let Some(limp) = member.view().condition(member.me()).limp {
             let starved =
                 |share: f32| format!("; it gets no core {:.0}% of the time", share * 100.0);
             let detail = member.starvation().map(starved).unwrap_or_default();

@@ -57,10 +57,9 @@ fn a_hundred_busy_nodes_recover_from_a_slow_spell() {
 }
 
 #[test]
-#[should_panic = "open bug: slow-spell-outlasts-its-cause"]
 fn a_slow_spell_gets_at_most_a_third_marked() {
     let report = run(&format!("{HUNDRED_NODES} --cores 0.3 --slowed-to 0.15"));
-    assert!(report.most_marked() <= 34, "open bug: slow-spell-outlasts-its-cause");
+    assert!(report.most_marked() <= 34);
 }
 
 #[test]

@@ -35,6 +35,13 @@ impl Service {
             return Ok(());
         }
         let (group, view) = (self.group()?, self.replica.state().view);
+        // An overload would slow the next leader as much, and that would begin without a limit.
+        let is_congested = self.pacing.lock().congestion.most_at_work().is_some();
+        if view.is_fit(me)
+            && (view.answers_late_among_many(me) || is_congested && view.only_answers_late(me))
+        {
+            return Ok(());
+        }
         let voters = group.status().voters.into_iter().map(|voter| voter.node);
         let sound = voters.filter(|id| {
             view.is_fit(*id)

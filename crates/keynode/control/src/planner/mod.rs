@@ -29,7 +29,7 @@ pub use deputies::{
     Share, has_work_for_deputies, is_safe_without_space, may_await_deputies, share_of,
 };
 pub use finish_line::FinishLine;
-pub use limping::{LimpJudge, silences};
+pub use limping::{LimpJudge, silences, unreached};
 pub use new_groups::{awaits_coded_groups, coded_groups, first_groups, forgotten_groups};
 pub use outages::Outages;
 pub use ranges::place_range;

@@ -7,7 +7,7 @@ use keyfall_types::NodeId;
 use super::Reporter;
 use crate::planner;
 
-const MOST_CUTS_LISTED: usize = 10;
+const MOST_LISTED: usize = 10;
 
 impl Reporter {
     pub(super) fn limping(&self, node: NodeId) -> Option<Blocker> {
@@ -17,7 +17,8 @@ impl Reporter {
         let step = if view.is_storage(node) && have_common_cause(limping, all) {
             format!(
                 "{limping} of {all} storage nodes limp, so look for a common cause, and evict none. \
-                 Only if it cannot be mended, stop the node."
+                 Only if it cannot be mended, stop the node.{}",
+                self.unmarked_silence()
             )
         } else if view.is_storage(node) && limp.symptom == Symptom::NoAnswers {
             // An eviction would have to fetch its copies.
@@ -37,6 +38,23 @@ impl Reporter {
         Some(self.on_node(node, "node-limping", advice))
     }
 
+    /// Names the nodes that answer no probe, and have no place for a mark.
+    fn unmarked_silence(&self) -> String {
+        let view = &self.state.view;
+        let up = self.loads.iter().filter(|(id, _)| view.is_up(**id));
+        let reports = up.map(|(id, load)| (*id, &load.observations)).collect();
+        let mut nodes = planner::unreached(view, &reports);
+        nodes.retain(|id| view.condition(*id).limp.is_none());
+        let names = nodes.iter().take(MOST_LISTED).map(|id| view.node_name(id.node()));
+        match (nodes.len(), Vec::from_iter(names).join(", ")) {
+            (0, _) => String::new(),
+            (..=MOST_LISTED, names) => {
+                format!(" No mark is left for {names}, which answer no probe.")
+            }
+            (count, names) => format!(" {count} more answer no probe, such as {names}."),
+        }
+    }
+
     /// The broken links that count against neither end. Beside a dead node, one can hold up a range.
     pub(super) fn cut_links(&self) -> Vec<Blocker> {
         let view = &self.state.view;
@@ -53,6 +71,6 @@ impl Reporter {
             );
             Blocker::new("link-cut", advice).on(view.node_name(node))
         });
-        cuts.take(MOST_CUTS_LISTED).collect()
+        cuts.take(MOST_LISTED).collect()
     }
 }

@@ -217,12 +217,13 @@ fn broken_links_count_against_the_one_node_that_they_share() {
 }
 
 #[test]
-fn nodes_that_answer_nobody_limp_however_many_they_are_and_most_are_not_avoided() {
+fn of_many_nodes_that_answer_nobody_a_third_is_marked_and_none_is_given_up() {
     for count in [5, 7, 12, 15] {
         let (mut watch, deaf) = (Watch::in_zones(3), 11..11 + count);
         let waits = probing(|_, id| if deaf.contains(&id) { PeerWaits::UNANSWERED } else { 1 });
-        assert_eq!(watch.after(60, waits), Vec::from_iter(deaf.map(|id| (id, false))));
-        assert_eq!(watch.world.state.view.limp_to_avoid(NodeId(11)).is_some(), count < 8);
+        let marked = watch.after(60, waits);
+        assert!(marked.iter().all(|(id, is_sick)| deaf.contains(id) && !is_sick), "{marked:?}");
+        assert!(marked.len() == 5 && watch.world.state.view.may_have_unmarked_silence());
         let problems = watch.world.reporter().cluster_status().problems;
         assert!(!problems.iter().any(|it| it.advice.contains("node evict")), "{problems:?}");
     }
@@ -281,7 +282,6 @@ fn a_starved_gateway_is_marked_at_its_word_and_never_becomes_sick() {
     let by_its_word = |id| Observations { starved_percent: percent(id), ..probing(|_, _| 1)(id) };
     assert_eq!(watch.after(2, by_its_word), [(BAD, false)]);
     assert_eq!(watch.after(3600, starving(percent)), [(BAD, false)]);
-    assert!(watch.world.state.view.limp_to_avoid(NodeId(BAD)).is_some());
     assert_eq!(watch.after(11, starving(|_| 2)), []);
 }
 

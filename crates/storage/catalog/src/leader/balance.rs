@@ -1,5 +1,6 @@
 //! Asks the other voters of this node's ranges how they fare, and makes the handovers that
-//! `succession` decides. A node that limps, is sick or has no lease hands over all.
+//! `succession` decides. A node that limps, is sick or has no lease hands over all, unless it is
+//! only one of many that answer late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +49,16 @@ pub fn leader_load(server: &Server) -> LeaderLoad {
 
 fn is_avoided(server: &Server, node: NodeId) -> bool {
     server.net.score(node) >= Score::Avoided
+}
+
+/// What its own score should make this node give up.
+fn own_score(server: &Server) -> Score {
+    let me = server.net.me();
+    if server.member.view().answers_late_among_many(me) {
+        Score::Good
+    } else {
+        server.net.score(me)
+    }
 }
 
 /// A node with no lease takes no write and hears of no survey, and a barred one must see no names.
@@ -128,7 +139,7 @@ pub async fn keep_leaders_placed(server: &Server) {
         sleep(jittered(TICK)).await;
         server.leaders.damping.lock().advance(began.elapsed());
         // A lease that is only being renewed late is not worth a change of leaders.
-        if limps(server, server.net.me()) || !(had_lease || server.member.has_lease()) {
+        if own_score(server) >= Score::Limping || !(had_lease || server.member.has_lease()) {
             hand_over_all(server).await;
         }
         let mine = leader_load(server);
@@ -141,7 +152,7 @@ pub async fn keep_leaders_placed(server: &Server) {
             ticks_to_wait = 1;
         }
         ticks += 1;
-        let sheds = mine.busy_ranges > 0 && is_avoided(server, server.net.me());
+        let sheds = mine.busy_ranges > 0 && own_score(server) >= Score::Avoided;
         if ticks >= ticks_to_wait && (mine.ranges > 1 || sheds || wait > HARMLESS_WAIT) {
             (ticks, ticks_to_wait) = (0, (ticks_to_wait * 2).min(MOST_TICKS));
             wait_at_last_round = wait;
@@ -178,7 +189,7 @@ async fn hand_over_some(server: &Server) -> bool {
         }
         ranges[range].group.transfer_leadership(to).await.is_ok()
     };
-    let handovers = succession::plan(mine, is_avoided(server, server.net.me()), &led, loads);
+    let handovers = succession::plan(mine, own_score(server) >= Score::Avoided, &led, loads);
     let moved = join_all(handovers.into_iter().map(carry_out)).await;
     moved.contains(&true) && leader_load(server).ranges < mine.ranges
 }

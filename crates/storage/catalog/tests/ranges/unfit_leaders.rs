@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use keyfall_catalog::machine::merge::Offer;
 use keyfall_catalog::wire::{Absorb, Judge, Target, Write};
-use keyfall_net::{Request, Role};
+use keyfall_net::{Request, Role, Score};
+use keyfall_proto::limping::{Limp, Symptom};
 use keyfall_proto::settings::Settings;
 use keyfall_types::{NodeId, RangeId};
 use tokio::time::sleep;
@@ -115,6 +116,28 @@ async fn rule_11_a_voter_whose_lease_ran_out_helps_to_elect_nobody_until_it_rene
         }
         cluster.a_leader().await;
         put(&cluster.catalog, "b").await;
+        cluster.stop().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_answers_late_hands_over_unless_many_do() {
+    for (symptom, others, stays) in [
+        (Symptom::LateAnswers, 0, false),
+        (Symptom::LateAnswers, 3, true),
+        (Symptom::NoAnswers, 3, true),
+        (Symptom::SlowDisk, 3, false),
+    ] {
+        let mut cluster = Cluster::in_memory(12, 5, Settings::default()).await;
+        let leader = cluster.a_leader().await;
+        let marked = nodes(6..6 + others).into_iter().chain([leader]);
+        let limp = Some(Limp { symptom, is_sickness: false });
+        cluster.change_view(|view| {
+            marked.for_each(|id| view.conditions.entry(id).or_default().limp = limp)
+        });
+        cluster.net(leader).mark(leader, Score::Limping);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.a_leader().await == leader, stays, "{symptom:?} beside {others}");
         cluster.stop().await;
     }
 }

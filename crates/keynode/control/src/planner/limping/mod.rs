@@ -18,6 +18,7 @@ use keyfall_types::{NodeId, Timestamp};
 use self::links::Returns;
 pub use self::links::silences;
 use self::places::Places;
+pub use self::symptoms::unreached;
 use self::symptoms::{Blame, Finding, Reports, lower_median};
 use super::Loads;
 use crate::congestion::TOLERATED_QUEUEING_MS;

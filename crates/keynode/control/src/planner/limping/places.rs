@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyfall_proto::limping::{PeerWaits, Symptom};
+use keyfall_proto::limping::Symptom;
 use keyfall_proto::view::{ClusterView, count_nodes};
 use keyfall_types::{NodeId, WholeNode};
 
@@ -47,10 +47,9 @@ impl Kind {
 /// The greatest claims get the places.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Claim {
-    /// It carries nothing in any case, so it is marked even if no place is left.
-    is_unreached: bool,
     /// It is sick, or was marked only lately.
     keeps_its_place: bool,
+    is_unreached: bool,
     is_dire: bool,
     is_marked: bool,
     well_for: Reverse<Duration>,
@@ -82,13 +81,13 @@ impl Places {
             holders.extend(marked.map(|(_, id)| (id.node(), Duration::ZERO)));
             claims.sort_unstable();
             let mut chosen = BTreeSet::new();
-            for (claim, id) in claims.into_iter().rev() {
+            for (_, id) in claims.into_iter().rev() {
                 let node = id.node();
-                if claim.is_unreached || chosen.len() < places {
+                if chosen.len() < places {
                     chosen.insert(node);
                 }
                 let is_free = holders.len() < places || holders.contains_key(&node);
-                if claim.is_unreached || chosen.contains(&node) && is_free {
+                if chosen.contains(&node) && is_free {
                     holders.insert(node, Duration::ZERO);
                 } else {
                     cases.remove(&id);
@@ -106,17 +105,11 @@ fn claims(
     cases: &BTreeMap<NodeId, Case>,
 ) -> BTreeMap<Kind, Vec<(Claim, NodeId)>> {
     let unreached = unreached(view, reports);
-    let probed = reports.values().flat_map(|report| &report.peers);
-    let answering = probed.filter(|(_, waits)| waits.wait_ms < PeerWaits::UNANSWERED);
-    let answering = BTreeSet::from_iter(answering.map(|(id, _)| id.node()));
     let mut claims = BTreeMap::<_, Vec<_>>::new();
     for (id, case) in cases.iter().filter(|(id, _)| view.is_up(**id)) {
         let is_marked = view.condition(*id).limp.is_some();
-        // A new leader may not have heard from its watchers yet.
-        let was_unreached = is_marked && case.limp.symptom == Symptom::NoAnswers;
         let claim = Claim {
-            is_unreached: unreached.contains(id)
-                || was_unreached && !answering.contains(&id.node()),
+            is_unreached: unreached.contains(id),
             keeps_its_place: is_marked && (case.limp.is_sickness || case.age < RECOVERY),
             is_dire: findings.get(id).is_some_and(|finding| finding.is_dire),
             is_marked,

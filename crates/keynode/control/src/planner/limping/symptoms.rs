@@ -105,7 +105,7 @@ fn agreed(
 
 /// The nodes that answer none of their watchers, or not most of those that can call out at all.
 ///
-/// They limp however many they are. Otherwise their silence would count against their partners.
+/// They are found however many they are. Without any marks, their silence would count against their partners.
 pub fn unreached(view: &ClusterView, reports: &Reports) -> BTreeSet<NodeId> {
     #[derive(Default)]
     struct Watchers {

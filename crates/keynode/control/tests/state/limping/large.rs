@@ -97,14 +97,75 @@ fn the_last_places_go_to_the_worst_nodes() {
 }
 
 #[test]
-fn once_all_nodes_answer_again_at_most_a_third_keep_their_marks() {
+fn a_third_is_marked_though_no_probe_is_answered_and_the_last_silent_node_gets_a_place() {
     let (mut watch, silence) = (Watch::of(NODES, 3), waiting(|_, _| PeerWaits::UNANSWERED));
-    assert_eq!(marked_after(&mut watch, 5, &silence).len(), NODES as usize);
+    let marked = marked_after(&mut watch, 5, &silence);
+    assert_eq!(marked.len(), THIRD);
     watch.judge = LimpJudge::default();
-    assert_eq!(marked_after(&mut watch, 1, &silence).len(), NODES as usize, "under a new leader");
+    assert_eq!(marked_after(&mut watch, 15, &silence), marked, "under a new leader");
     let one_is_left = waiting(|_, id| if id == BAD { PeerWaits::UNANSWERED } else { 1 });
-    let marked = marked_after(&mut watch, 1, one_is_left);
+    let marked = marked_after(&mut watch, 5, one_is_left);
     assert!(marked.len() <= THIRD && marked.contains(&BAD), "{} marks", marked.len());
+}
+
+#[test]
+fn no_reports_outages_or_changes_of_leader_get_over_a_third_marked() {
+    let (mut watch, mut random) = (Watch::of(NODES, 3), StdRng::seed_from_u64(5));
+    let (mut down, mut most) = (Nodes::new(), 0);
+    for turn in 0..40 {
+        let mut some = || {
+            let count = [0, 5, THIRD, NODES as usize][random.random_range(0..4)];
+            some_of(all(), random.random_range(count / 2..=count), &mut random)
+        };
+        let [deaf, late, lossy, slow, starved, callers, silent] = [(); 7].map(|()| some());
+        let waits = watching_among(NODES, |_, id| PeerWaits {
+            wait_ms: if deaf.contains(&id) {
+                PeerWaits::UNANSWERED
+            } else {
+                id * u32::from(late.contains(&id))
+            },
+            long_stalls: 9 * u8::from(lossy.contains(&id)),
+            unused: 0,
+        });
+        let links = naming(&callers, &silent, &mut random);
+        let observe = |id| Observations {
+            silent: links(id).silent,
+            disk_wait_ms: 4 * id * u32::from(slow.contains(&id)),
+            starved_percent: 70 * u8::from(starved.contains(&id)),
+            ..waits(id)
+        };
+        match turn % 8 {
+            2 => {
+                down = some_of(all(), random.random_range(1..=THIRD), &mut random);
+                down.iter().for_each(|id| watch.world.kill(*id));
+            }
+            4 => down.iter().for_each(|id| _ = watch.world.start(*id)),
+            7 => watch.judge = LimpJudge::default(),
+            _ => {}
+        }
+        for _ in 0..random.random_range(1..6) {
+            watch.after(1, observe);
+            let (marked, up) = watch.world.state.view.limping_storage();
+            assert!(marked <= up.div_ceil(3), "{marked} of {up} in turn {turn}");
+            most = most.max(marked);
+        }
+    }
+    assert_eq!(most, THIRD);
+}
+
+#[test]
+fn late_answers_cost_their_leads_to_a_few_nodes_or_a_zone_but_not_to_many() {
+    let keeping = |fault, accused: Nodes| {
+        let mut watch = Watch::of(NODES, 3);
+        assert_eq!(marked_after(&mut watch, 2, |id| report(id, fault, &accused)), accused);
+        all().filter(|id| watch.world.state.view.answers_late_among_many(NodeId(*id))).count()
+    };
+    let each = |nth: u32| Nodes::from_iter(all().filter(|id| id % nth == 0));
+    assert_eq!(keeping(Fault::LostPackets, each(20)), 0);
+    assert_eq!(keeping(Fault::Late(100), each(3)), 0, "one zone");
+    assert_eq!(keeping(Fault::SlowDisk, each(5)), 0);
+    assert_eq!(keeping(Fault::Late(100), each(5)), 100);
+    assert_eq!(keeping(Fault::Late(PeerWaits::UNANSWERED), each(5)), 100);
 }
 
 /// Each of the `callers` names as many of the `silent` nodes as its report holds.

@@ -118,7 +118,14 @@ fn no_sound_node_is_given_up_however_many_others_take_no_calls() {
             let has_lost_one = until(LONG * 2, || sound.iter().any(is_given_up)).await;
             let problems = problems(&scene).await;
             assert!(!has_lost_one, "beside {} that take no calls: {problems:#?}", deaf.len());
-            assert_eq!(named_as_limping(&scene).await.len(), deaf.len(), "{problems:#?}");
+            let limps = Vec::from_iter(problems.iter().filter(|it| it.kind == "node-limping"));
+            let words =
+                limps.iter().flat_map(|it| it.advice.split([' ', ',']).chain(it.node.as_deref()));
+            let words = Vec::from_iter(words);
+            let named = scene.nodes.iter().filter(|node| words.contains(&&*node.name()));
+            let [named, deaf] = [Vec::from_iter(named), Vec::from_iter(&deaf)]
+                .map(|nodes| std::collections::BTreeSet::from_iter(nodes.iter().map(|it| it.id)));
+            assert_eq!(named, deaf, "{problems:#?}");
             drop(afflictions);
             assert_job_ends(&scene).await;
         });
