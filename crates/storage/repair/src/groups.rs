@@ -8,7 +8,7 @@ use keyfall_proto::control::{DiskErased, GroupFilled};
 use keyfall_proto::view::{ClusterView, Group, Membership, Move, ShardId};
 use keyfall_sched::{Class, Next, Task};
 use keyfall_store::format::footer::Entry;
-use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId};
+use keyfall_types::{Backoff, ChunkId, GroupEpoch, GroupId, NodeId, Start};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, sleep_until};
@@ -28,6 +28,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(3);
 /// A node that has just started, or had no lease or a failing disk, may have missed writes, so its first comparison comes soon.
 const FIRST_COMPARISON_WITHIN: Duration = Duration::from_secs(3);
+/// No pause is longer than `compare_every`.
+const RETRY_COMPARISON: Backoff = Backoff::between(FIRST_COMPARISON_WITHIN, SLOWEST_LOOK);
 const SLOWEST_LOOK: Duration = Duration::from_hours(1);
 const ERASE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Most differences are writes that have not arrived yet.
@@ -45,9 +47,36 @@ struct GroupTask {
     /// It outlasts a change of the group, or a member that keeps restarting would put it off for good.
     next_comparison: Option<Instant>,
     is_due: bool,
+    /// For comparisons and offers that fail. The catalog or a peer may be overloaded.
+    retry: Backoff,
+    /// The members that were fit at the last step, if that failed. It is tried again soon once another is,
+    /// or the group has changed.
+    failed_beside: Option<BTreeSet<(NodeId, Start)>>,
+    logged: Option<String>,
     /// Since when the fill of this epoch has got nowhere.
     stuck: Option<(GroupEpoch, Instant)>,
     attendance: watch::Receiver<Option<Instant>>,
+}
+
+impl GroupTask {
+    fn plan_comparison(&mut self, view: &ClusterView, outcome: Result<bool, RepairError>) {
+        let period = view.settings.compare_every;
+        // Most failures have passed by the second try.
+        if let (Err(error), Some(_)) = (&outcome, &self.failed_beside)
+            && self.logged.replace(error.to_string()) != self.logged
+        {
+            tracing::warn!(group = %self.id, %error, "cannot compare this group with its members");
+        }
+        self.is_due = false;
+        if matches!(outcome, Ok(true)) {
+            (self.until_comparison, self.retry, self.failed_beside) =
+                (period, RETRY_COMPARISON, None);
+            self.logged = None;
+        } else {
+            self.until_comparison = self.retry.next_pause();
+            self.failed_beside = Some(fit_members(view, self.id));
+        }
+    }
 }
 
 impl Task for GroupTask {
@@ -74,8 +103,8 @@ impl Task for GroupTask {
             // The members may lack a write that this node has, so the offer does not wait.
             Duty::HandOver if self.was_due_back => {
                 repair.store.drain_writes(id, group.epoch).await?;
-                repair.offer(id, group).await?;
-                self.until_comparison = view.settings.compare_every;
+                let offered = repair.offer(id, group).await.map(|_| true);
+                self.plan_comparison(&view, offered);
             }
             Duty::HandOver => return repair.hand_over(id, group).await.map(|()| Next::Done),
             // Its peers would give it nothing.
@@ -99,11 +128,8 @@ impl Task for GroupTask {
                 filled?;
             }
             Duty::Keep if self.is_due => {
-                self.until_comparison = FIRST_COMPARISON_WITHIN;
-                if repair.catch_up(id, group).await? {
-                    self.until_comparison = view.settings.compare_every;
-                }
-                self.is_due = false;
+                let compared = repair.catch_up(id, group).await;
+                self.plan_comparison(&view, compared);
             }
             Duty::Keep | Duty::Deputize => {}
         }
@@ -122,12 +148,24 @@ impl Task for GroupTask {
                 || is_due_back(view, member.me(), id) != self.was_due_back
                 || view.settings.compare_every != period
         };
+        let has_new_chance = |view: &ClusterView| {
+            let is_better =
+                |fit| view.groups.get(&id) != seen || !fit_members(view, id).is_subset(fit);
+            self.failed_beside.as_ref().is_some_and(is_better)
+        };
         let mut views = member.watch();
-        tokio::select! {
+        let hurries = tokio::select! {
             biased;
-            _ = views.wait_for(|view| has_changed(view)) => {}
-            Ok(()) = self.attendance.changed() => self.until_comparison = FIRST_COMPARISON_WITHIN,
-            () = sleep_until(next) => (self.is_due, self.next_comparison) = (true, None),
+            Ok(view) = views.wait_for(|it| has_changed(it) || has_new_chance(it)) => has_new_chance(&view),
+            Ok(()) = self.attendance.changed() => true,
+            () = sleep_until(next) => {
+                (self.is_due, self.next_comparison) = (true, None);
+                false
+            }
+        };
+        if hurries {
+            (self.until_comparison, self.retry) = (FIRST_COMPARISON_WITHIN, RETRY_COMPARISON);
+            self.failed_beside = None;
         }
     }
 }
@@ -213,6 +251,9 @@ impl Repair {
             until_comparison,
             next_comparison: None,
             is_due: false,
+            retry: RETRY_COMPARISON,
+            failed_beside: None,
+            logged: None,
             stuck: None,
             attendance,
         };
@@ -564,6 +605,11 @@ impl Repair {
 /// The groups that have taken this one's place: its parts, or the whole if control has lost a split.
 fn heirs(view: &ClusterView, id: GroupId) -> impl Iterator<Item = GroupId> {
     view.groups_overlapping(id).map(|(heir, _)| heir).filter(move |heir| *heir != id)
+}
+
+fn fit_members(view: &ClusterView, id: GroupId) -> BTreeSet<(NodeId, Start)> {
+    let members = view.groups.get(&id).into_iter().flat_map(|group| group.witnesses());
+    members.filter(|node| view.is_fit(*node)).map(|node| (node, view.nodes[&node].start)).collect()
 }
 
 /// Whether control means to move the group back to this node, which then keeps its copies.

@@ -99,6 +99,7 @@ pub struct Repair {
     fetches: Arc<Semaphore>,
     /// Apart, so that no other fetch waits behind one that yields to a job.
     fetches_of_moves: Arc<Semaphore>,
+    lists_of_comparisons: Arc<Semaphore>,
     fetch_size: Arc<copy::FetchSize>,
     unopened: Arc<unopened::Unopened>,
     undecodable: Arc<undecodable::Undecodable>,
@@ -127,6 +128,7 @@ impl Repair {
             class: Class::Rebuild,
             fetches,
             fetches_of_moves,
+            lists_of_comparisons: Arc::new(Semaphore::new(compare::LISTS_AT_ONCE)),
             fetch_size,
             unopened,
             undecodable,

@@ -26,9 +26,9 @@ impl Repair {
         loop {
             sleep(ROUND).await;
             // A range condemns nothing while its write is open (rule 7).
-            let verdicts = self.catalog.condemned(unjudged.clone()).await.unwrap_or_default();
+            let verdicts = self.catalog.condemned(unjudged.clone()).await;
             let mut verdicts = verdicts.into_iter();
-            let condemned = unjudged.extract_if(.., |_| verdicts.next() == Some(true));
+            let condemned = unjudged.extract_if(.., |_| verdicts.next() == Some(Ok(true)));
             let condemned: Vec<_> = condemned.map(|(chunk, _)| chunk).collect();
             let earlier = dropped_once.pop_front().unwrap_or_default();
             self.tell_to_drop(condemned.iter().chain(&earlier)).await;
@@ -49,11 +49,15 @@ impl Repair {
             }
             // The range's leader may not yet know of the new start.
             sleep(ROUND).await;
-            if let Ok(verdicts) = self.catalog.condemned(unjudged.clone()).await {
-                let judged = unjudged.drain(..).zip(verdicts);
-                let condemned = judged.filter_map(|((chunk, _), it)| it.then_some(chunk));
-                self.discard(&Vec::from_iter(condemned)).await;
+            let (verdicts, mut condemned) =
+                (self.catalog.condemned(unjudged.clone()).await, vec![]);
+            for (orphan, verdict) in std::mem::take(&mut unjudged).into_iter().zip(verdicts) {
+                match verdict {
+                    Ok(is_condemned) => condemned.extend(is_condemned.then_some(orphan.0)),
+                    Err(_) => unjudged.push(orphan),
+                }
             }
+            self.discard(&condemned).await;
         }
     }
 

@@ -7,6 +7,7 @@ mod locality;
 mod placement;
 mod read;
 mod relay;
+mod rewrites;
 mod search;
 mod trials;
 mod tries;
@@ -57,6 +58,7 @@ struct Inner {
     unused: Mutex<Vec<(ChunkRef, Owner)>>,
     counts: counts::Counts,
     trials: trials::Trials,
+    rewrites: rewrites::Rewrites,
     /// One permit for each byte of the shards that reads are asking for beyond their needs.
     spare_bytes: Semaphore,
     chunk_bytes: usize,
@@ -85,6 +87,7 @@ impl Replicas {
             trailing_bytes: Arc::new(Semaphore::new(write::MAX_TRAILING_BYTES)),
             unused: Mutex::default(),
             trials: trials::Trials::default(),
+            rewrites: rewrites::Rewrites::default(),
             chunk_bytes,
         });
         relay::serve(&inner);

@@ -16,7 +16,7 @@ use keyfall_proto::store::{PutCopy, StoreError};
 use keyfall_proto::view::{ClusterView, Code, Group, ShardId};
 use keyfall_types::{KeyVersion, NodeId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::trials;
 use crate::tries::{Tries, Try, code_for};
@@ -52,6 +52,8 @@ struct Write<'a> {
     encoded: [OnceLock<Encoded<'a>>; 2],
     tries: Mutex<Tries>,
     sent: Mutex<Vec<ChunkRef>>,
+    /// The groups of the tries that are under way.
+    open: Mutex<Vec<Group>>,
 }
 
 impl Write<'_> {
@@ -79,8 +81,8 @@ impl Replicas {
         content: Bytes,
     ) -> Result<(ChunkRef, KeyVersion), ReplicaError> {
         let code = code_for(&self.0.member.view(), content.len(), self.0.chunk_bytes);
-        let (tries, (encoded, sent)) = (Mutex::new(Tries::new(code)), Default::default());
-        let write = Write { owner, content: &content, encoded, tries, sent };
+        let (tries, (encoded, sent, open)) = (Mutex::new(Tries::new(code)), Default::default());
+        let write = Write { owner, content: &content, encoded, tries, sent, open };
         let full_groups = AtomicU32::new(0);
         let tries = || match full_groups.load(Relaxed) {
             FULL_GROUPS_TO_GIVE_UP.. => Vec::new(),
@@ -96,6 +98,7 @@ impl Replicas {
         let written = self.0.net.ask(&WRITE, tries, attempt).await;
         let written = written.unwrap_or_else(|cause| Err(cause.unwrap_or_else(too_late)));
         if let Ok((chunk, _)) = &written {
+            self.0.rewrites.note_written();
             self.0.counts.note_written(code, Code::of_group(chunk.group));
         }
         let mut unused = write.sent.into_inner();
@@ -121,6 +124,9 @@ impl Inner {
             KeyError::Lost(()) => ReplicaError::KeyLost,
             other => unavailable(other),
         })?;
+        while !self.may_write_again(&write.open.lock()) {
+            sleep(LEAST_PATIENCE).await;
+        }
         let view = self.member.view();
         let preferred = self.locality.preferred_groups(&view, tenant);
         let score = |node| self.score(&view, node);
@@ -145,7 +151,19 @@ impl Inner {
             revision: view.revision,
             data_key: Some(key.key.clone()),
         };
-        self.replicate(&view, group, &on_trial, write, put).await.map(|()| stored)
+        write.open.lock().push(group.clone());
+        let replicated = self.replicate(&view, group, &on_trial, write, put).await;
+        write.open.lock().extract_if(.., |it| it == group).next();
+        replicated.map(|()| stored)
+    }
+
+    /// That is free unless a try in one of the `late` groups may yet succeed.
+    fn may_write_again(&self, late: &[Group]) -> bool {
+        let is_hopeless = |group: &Group| {
+            group.witnesses().filter(|node| !self.net.is_silent(*node)).count()
+                < group.code().safe()
+        };
+        late.iter().all(is_hopeless) || self.rewrites.try_pay()
     }
 
     async fn replicate(
@@ -180,6 +198,11 @@ impl Inner {
                 None => Ok(calls.next().await),
             };
             let Ok(next) = next else {
+                let is_trial = awaited.iter().any(|node| on_trial.contains(node));
+                if !is_trial && !self.may_write_again(std::slice::from_ref(group)) {
+                    late_at = Some(Instant::now() + LEAST_PATIENCE);
+                    continue;
+                }
                 self.trials.note_failures(&awaited);
                 write.tries.lock().shun(awaited);
                 return Err(too_late());

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use keyfall_key_client::{FakeKeyService, KeyClient};
 use keyfall_member::{FakeHandle, Member};
 use keyfall_net::memory::Network;
-use keyfall_net::{Net, Role, Score};
+use keyfall_net::{Ask, Lane, Miss, Net, Role, Score};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::control::FindHolders;
@@ -399,5 +399,42 @@ async fn a_relays_answer_for_a_coded_chunk_is_taken_only_if_it_is_right() {
             assert!(rig.replicas.read(TENANT, &chunk, Demand::Repeated).await == Ok(content(LEN)));
         }
         assert_eq!(rig.holder(0).reads, u32::from(!is_right));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_an_overload_few_late_chunks_are_written_again() {
+    for len in [1, LARGE] {
+        let rig = Rig::new(Code::FourPlusTwo);
+        // Every member answers in the end, and some far later than the others.
+        let delay_ms = |it: u32| if it < 4 { 1000 } else { 4000 };
+        (0..HOLDERS).for_each(|it| rig.holder(it).delay = Duration::from_millis(delay_ms(it)));
+        let write = async |nth: u32| {
+            sleep(Duration::from_millis(100) * nth).await;
+            rig.write(content(len)).await
+        };
+        // As reads would, these keep the budget full that all questions share.
+        let ask = Ask {
+            name: "read",
+            lane: Lane::Foreground,
+            soonest_hedge: NEVER,
+            transfer: Duration::ZERO,
+            resend_after: NEVER,
+            retries: false,
+            limit: NEVER,
+        };
+        let reads = async {
+            loop {
+                let answer = async |_: usize, _| Ok::<_, Miss<()>>(());
+                rig.gateway.ask(&ask, || vec![0], answer).await.unwrap();
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            _ = futures::future::join_all((0..150).map(write)) => {}
+            () = reads => {}
+        }
+        let again = rig.replicas.take_unused().len();
+        assert!((1..=32 + 150 / 10).contains(&again), "{again} of {len} bytes");
     }
 }

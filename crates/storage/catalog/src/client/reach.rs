@@ -36,7 +36,8 @@ const COMMIT_IN_CROWD: Ask = Ask { resend_after: Duration::from_secs(3), ..COMMI
 pub const JUDGEMENT: Ask = Ask {
     name: "catalog judgement",
     lane: Lane::Background,
-    soonest_hedge: Duration::from_millis(500),
+    // Only the leader can judge, and no client waits, so there is no hedge.
+    soonest_hedge: LOOKUP.limit,
     transfer: Duration::ZERO,
     resend_after: Duration::from_secs(2),
     ..LOOKUP

@@ -2,11 +2,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use keyfall_catalog::wire::{AskProgress, Progress};
+use futures::future::join_all;
+use keyfall_catalog::wire::{AskLeaderLoad, AskProgress, Judge, Progress};
 use keyfall_catalog::{CatalogError, higher_floors};
 use keyfall_member::Member;
-use keyfall_net::Role;
 use keyfall_net::memory::Network;
+use keyfall_net::{Request, Role};
 use keyfall_objects::{Command, ObjectChange};
 use keyfall_proto::chunk::{ChunkRef, Owner, WriteId};
 use keyfall_proto::settings::Settings;
@@ -37,19 +38,19 @@ async fn rule_7_a_chunk_is_condemned_only_once_its_write_can_never_commit() {
         // Forged.
         (ChunkRef { digest: Digest([7; 32]), ..reference(live.chunk) }, live.owner),
     ];
-    assert_eq!(catalog.condemned(asked.clone()).await.unwrap(), [false, false, false, true, true]);
+    assert_eq!(catalog.condemned(asked.clone()).await, [false, false, false, true, true].map(Ok));
 
     drop(ticket);
-    assert_eq!(catalog.condemned(asked).await.unwrap(), [true, false, false, true, true]);
+    assert_eq!(catalog.condemned(asked).await, [true, false, false, true, true].map(Ok));
     let late = catalog.write(put_command("slow", write, chunk)).await;
     assert_eq!(late, Err(CatalogError::WriteClosed));
 
     let ticket = catalog.begin_write();
     let orphan =
         vec![(reference(chunk), Owner { object: bucket().object("orphan"), write: ticket.id() })];
-    assert_eq!(catalog.condemned(orphan.clone()).await.unwrap(), [false]);
+    assert_eq!(catalog.condemned(orphan.clone()).await, [false].map(Ok));
     cluster.restart_gateway();
-    assert_eq!(cluster.catalog.condemned(orphan).await.unwrap(), [true]);
+    assert_eq!(cluster.catalog.condemned(orphan).await, [true].map(Ok));
     cluster.stop().await;
 }
 
@@ -67,8 +68,8 @@ async fn deleted_chunks_are_dropped_after_their_grace_and_no_others() {
     }
     eventually("the drops", || cluster.world.lock().dropped == expected).await;
     let asked = stored.iter().map(|one| (reference(one.chunk), one.owner.clone())).collect();
-    let condemned: Vec<_> = (0..300).map(|n| n % 3 == 0).collect();
-    assert_eq!(cluster.catalog.condemned(asked).await.unwrap(), condemned);
+    let condemned: Vec<_> = (0..300).map(|n| Ok(n % 3 == 0)).collect();
+    assert_eq!(cluster.catalog.condemned(asked).await, condemned);
     cluster.stop().await;
 }
 
@@ -115,7 +116,7 @@ async fn an_open_write_holds_only_its_own_chunks() {
         .await;
     let open = Owner { object: bucket().object("slow"), write: slow.id() };
     let asked = vec![(reference(chunk), open), (reference(ChunkId::random()), given_up)];
-    assert_eq!(catalog.condemned(asked).await.unwrap(), [false, true]);
+    assert_eq!(catalog.condemned(asked).await, [false, true].map(Ok));
     catalog.write(put_command("slow", slow.id(), chunk)).await.unwrap().unwrap();
     cluster.stop().await;
 }
@@ -188,5 +189,74 @@ async fn gateways_are_asked_for_their_floors_a_few_at_a_time() {
     let open = Crowd::IDS.map(|id| WriteId { node: NodeId(id), start: Start(1), sequence: 0 });
     higher_floors(&net, &member, &open.collect()).await;
     crowd.assert_called_in_turn();
+    cluster.stop().await;
+}
+
+/// Counts the judgements that leave the gateway, and delays each.
+fn watch_judgements(cluster: &Cluster, delay: Duration) -> Arc<Mutex<usize>> {
+    let calls = Arc::<Mutex<usize>>::default();
+    let counted = calls.clone();
+    cluster.network.watch(move |message| {
+        let is_judgement = message.method == Judge::METHOD && !message.is_reply;
+        *counted.lock() += usize::from(is_judgement);
+        delay * is_judgement.into()
+    });
+    calls
+}
+
+async fn with_several_ranges() -> (Cluster, Vec<(ChunkRef, Owner)>) {
+    let settings = Settings { range_split_bytes: 20_000, ..Settings::default() };
+    let cluster = Cluster::in_memory(3, 3, settings).await;
+    let stored = put_many(&cluster.catalog, 600).await;
+    sleep(Duration::from_mins(1)).await;
+    let chunks = Vec::from_iter(stored.into_iter().map(|one| (reference(one.chunk), one.owner)));
+    // The gateway learns where the ranges are.
+    assert_eq!(cluster.catalog.condemned(chunks.clone()).await, vec![Ok(false); 600]);
+    assert!(cluster.leaders().len() > 2);
+    (cluster, chunks)
+}
+
+#[tokio::test(start_paused = true)]
+async fn judgements_share_their_calls_and_a_slow_leader_gets_none_twice() {
+    let (cluster, chunks) = with_several_ranges().await;
+    for delay_ms in [5, 900, 3000] {
+        let calls = watch_judgements(&cluster, Duration::from_millis(delay_ms));
+        let asks = chunks.iter().map(|chunk| cluster.catalog.condemned(vec![chunk.clone()]));
+        assert_eq!(join_all(asks).await, vec![[Ok(false)]; 600]);
+        // The first call leaves before the others have asked.
+        assert!(*calls.lock() <= cluster.leaders().len() + 1, "{calls:?} of {delay_ms} ms");
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_does_not_judge_costs_no_other_verdict_and_holds_up_no_fill() {
+    let (cluster, chunks) = with_several_ranges().await;
+    let position = |chunk: &(ChunkRef, Owner)| chunk.1.object.position();
+    let mut ranges = cluster.leaders().into_iter().map(|(range, _)| range);
+    let stuck = ranges.find(|range| range.span.contains(&position(&chunks[300]))).unwrap();
+    for (range, leader) in cluster.leaders() {
+        let wanted = NodeId(if range.id == stuck.id { 1 } else { 2 });
+        if leader != wanted {
+            cluster.lead_at(range.id, wanted).await;
+        }
+    }
+    // The leaders would even out their ranges.
+    cluster.network.watch(|it| Duration::from_hours((it.method == AskLeaderLoad::METHOD).into()));
+    cluster.catalog.condemned(chunks.clone()).await;
+    cluster.network.watch(|it| {
+        let is_stuck = it.method == Judge::METHOD && it.to == NodeId(1) && !it.is_reply;
+        Duration::from_hours((is_stuck || it.method == AskLeaderLoad::METHOD).into())
+    });
+    let (catalog, began) = (&cluster.catalog, Instant::now());
+    let fill = async {
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(catalog.condemned_at_once(vec![chunks[599].clone()]).await, [Ok(false)]);
+        assert!(began.elapsed() < Duration::from_millis(200));
+    };
+    let (verdicts, ()) = tokio::join!(catalog.condemned(chunks.clone()), fill);
+    for (chunk, verdict) in chunks.iter().zip(verdicts) {
+        assert_eq!(verdict.is_err(), stuck.span.contains(&position(chunk)));
+    }
     cluster.stop().await;
 }

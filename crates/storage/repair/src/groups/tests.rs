@@ -312,3 +312,27 @@ async fn comparisons_keep_their_time_while_a_member_keeps_restarting() {
     let longest = times.borrow().windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
     assert!(longest <= period, "no comparison came for {longest:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_comparison_that_keeps_failing_comes_no_more_often_until_a_member_returns() {
+    let (repair, control, network) = start().await;
+    let (peer, calls) = (network.join(NodeId(2), Role::Storage), watch::Sender::new(0));
+    let counted = calls.clone();
+    peer.handle(move |_, _: CompareCopies| {
+        counted.send_modify(|calls| *calls += 1);
+        async { Err(StoreError::NotHere) }
+    });
+    let mut view = ClusterView::clone(&repair.member.view());
+    view.nodes[&NodeId(3)].up = false;
+    control.set_view(view.clone()).await.unwrap();
+    tokio::spawn(repair.tend(GROUP));
+    sleep(view.settings.compare_every * 10).await;
+    // A sound group compares ten to twenty times.
+    assert!((10..=20).contains(&*calls.borrow()), "{calls:?}");
+
+    calls.subscribe().changed().await.unwrap();
+    view.nodes[&NodeId(3)].up = true;
+    control.set_view(view).await.unwrap();
+    let mut next = calls.subscribe();
+    tokio::time::timeout(FIRST_COMPARISON_WITHIN * 2, next.changed()).await.unwrap().unwrap();
+}

@@ -271,7 +271,7 @@ fn a_node_gets_judgements_whichever_one_link_is_cut() {
                 scene.cluster.network.cut(asker.id, peer.id);
                 let (catalog, asked) = (catalog.clone(), vec![(chunk, owner.clone())]);
                 let verdicts = process.run(async move { catalog.condemned(asked).await }).await;
-                assert_eq!(verdicts.unwrap().unwrap(), [false]);
+                assert_eq!(verdicts.unwrap(), [Ok(false)]);
                 scene.cluster.network.heal();
                 sleep(LONG / 4).await;
             }
