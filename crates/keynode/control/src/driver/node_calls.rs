@@ -1,6 +1,7 @@
 //! Serving what storage nodes report and ask.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_net::Peer;
 use keyfall_proto::control::{
@@ -8,18 +9,46 @@ use keyfall_proto::control::{
     IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
 };
 use keyfall_proto::keys::FindFingerprints;
+use keyfall_proto::view::{ClusterView, Group};
+use keyfall_types::GroupId;
+use tokio::time::sleep_until;
 
 use super::service::Service;
 use crate::state::Command;
 
 const MAX_RANGES_PER_REPLY: usize = 4096;
+const MANY_MOVES: usize = 8;
+const FILLS_END_EVERY: Duration = Duration::from_secs(1);
+
+/// Of those that neither a group's safety nor a job waits for.
+fn is_one_of_many_moves(view: &ClusterView, id: GroupId) -> bool {
+    let serves = |node| view.is_fit(node) && !view.condition(node).behind;
+    let is_whole = |group: &Group| group.members.iter().all(|it| it.filled && serves(it.node));
+    let mut moving = view.groups.values().filter(|group| group.moving.is_some());
+    view.groups.get(&id).is_some_and(is_whole) && moving.nth(MANY_MOVES).is_some()
+}
 
 impl Service {
+    /// Each new view goes to every node. So while many groups move, those that lack no member end
+    /// their moves together. The answer does not wait: a node whose fill has not ended repeats it.
+    async fn end_fill(self: Arc<Self>, peer: Peer, filled: GroupFilled) -> ControlResult<()> {
+        let can_wait = self.replica.with(|state| is_one_of_many_moves(&state.view, filled.group));
+        let command = Command::GroupFilled(peer.node, filled);
+        if !can_wait {
+            return self.commit(command).await;
+        }
+        self.check_leader().await?;
+        let periods = self.opened_at.elapsed().div_duration_f64(FILLS_END_EVERY).ceil();
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(async move {
+            sleep_until(self.opened_at + FILLS_END_EVERY.mul_f64(periods)).await;
+            self.commit(command).await
+        }));
+        Ok(())
+    }
+
     pub fn serve_nodes(self: &Arc<Self>) {
         self.handle_relayed(Self::is_all_rewritten);
-        self.handle_relayed(|service, peer, filled: GroupFilled| async move {
-            service.commit(Command::GroupFilled(peer.node, filled)).await
-        });
+        self.handle_relayed(Self::end_fill);
         self.handle_relayed(|service, peer, DiskErased { incarnation }| async move {
             service.commit(Command::DiskErased(peer.node, incarnation)).await
         });

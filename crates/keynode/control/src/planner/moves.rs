@@ -21,6 +21,8 @@ use crate::state::{State, Step};
 /// Moves that one node may receive at once, when they restore copies and when they only even out.
 const MAX_REBUILDS_PER_NODE: u32 = 8;
 const MAX_BALANCING_PER_NODE: u32 = 4;
+/// A whole zone may return at once, and no group is short of a copy for waiting.
+const MAX_MOVES_BACK_PER_NODE: u32 = 2;
 /// At most one of a code's groups in this many is closed for a move, so that writes always have somewhere to go.
 const GROUPS_PER_MOVE: usize = 3;
 /// A node refills at the speed of one disk. If that takes longer, other nodes take its groups.
@@ -53,8 +55,10 @@ pub(super) fn plan_moves(state: &State, outages: &Outages, loads: &Loads) -> Vec
     if !mover.keeps_groups {
         mover.move_back();
     }
-    // Evening out would compete with the relief of a node that is behind.
-    if !mover.keeps_groups && !state.view.conditions.values().any(|condition| condition.behind) {
+    // Evening out would compete with the relief of a node that is behind, and would copy whole
+    // groups that are about to move back.
+    let is_any_behind = state.view.conditions.values().any(|condition| condition.behind);
+    if !mover.keeps_groups && !is_any_behind && !mover.is_any_moving_back() {
         (1..=state.placement.cohorts().len()).for_each(|cohort| mover.even_out(cohort));
     }
     let planned = mover.planned.into_iter();
@@ -262,7 +266,18 @@ impl<'a> Mover<'a> {
         due.filter(move |(_, group, _)| !group.is_kept_on(node))
     }
 
+    fn is_any_moving_back(&self) -> bool {
+        let view = &self.state.view;
+        let running =
+            view.groups.iter().filter_map(|(id, group)| Some((id, group.moving.as_ref()?)));
+        let mut moves = running.chain(&self.planned);
+        moves.any(|(id, step)| view.condition(step.to).groups_due_back.contains_key(id))
+    }
+
     fn move_back(&mut self) {
+        let view = &self.state.view;
+        let halves = Code::ALL.map(|it| (it, view.groups_with(it).count() / GROUPS_PER_MOVE / 2));
+        let kept_for_rebuilds = BTreeMap::from(halves);
         for to in self.ready.clone() {
             for (id, group, taker) in self.due_back(to) {
                 let makes_way = |from: &NodeId| to.is_apart_from(&without(group.nodes(), *from));
@@ -272,7 +287,9 @@ impl<'a> Mover<'a> {
                     (most_in_a_zone(self.state, after), *from != taker, Reverse(weight))
                 });
                 let step = Move { from: from.expect("a group has members"), to };
-                if self.may_move(group.code(), to, MAX_REBUILDS_PER_NODE)
+                if self.may_move(group.code(), to, MAX_MOVES_BACK_PER_NODE)
+                    && self.may_move(group.code(), step.from, MAX_BALANCING_PER_NODE)
+                    && self.moves_allowed[&group.code()] > kept_for_rebuilds[&group.code()]
                     && self.is_idle(id, group, group.code().majority())
                 {
                     self.start(id, step);

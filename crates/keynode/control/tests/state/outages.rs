@@ -348,6 +348,25 @@ fn a_node_that_returns_gets_back_the_groups_that_it_had_and_nothing_else_moves()
 }
 
 #[test]
+fn a_zone_gets_its_groups_back_a_few_at_a_time_and_a_rebuild_does_not_wait_for_that() {
+    let mut world = World::in_zones(30, 3);
+    world.reprotect();
+    let zone = in_zone(&world, 0);
+    zone.iter().for_each(|id| world.kill(*id));
+    world.pass(MINUTE);
+    world.finish_group_moves();
+    zone.iter().for_each(|id| _ = world.start(*id));
+    assert_eq!(world.plan(), 2 * zone.len());
+
+    let dead = in_zone(&world, 1)[0];
+    world.kill(dead);
+    world.pass(MINUTE);
+    world.plan();
+    let mut its_groups = world.state.view.groups_kept_on(NodeId(dead));
+    assert!(its_groups.all(|(_, group)| group.moving.is_some()));
+}
+
+#[test]
 fn the_moves_off_a_node_end_when_it_returns() {
     let mut world = World::in_zones(15, 3);
     world.reprotect();
