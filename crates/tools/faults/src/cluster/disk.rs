@@ -35,7 +35,9 @@ pub fn files(dir: &Path) -> Vec<(PathBuf, u64)> {
 pub fn digests(dir: &Path) -> Result<BTreeMap<PathBuf, [u8; 16]>> {
     let digest = |(path, _): (PathBuf, u64)| {
         let bytes = read_without_tail_hole(&path)?;
-        Ok((path, Md5::digest(bytes).into()))
+        // Space that was only allocated stops being a hole once it has been read.
+        let end = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        Ok((path, Md5::digest(&bytes[..end]).into()))
     };
     files(dir).into_iter().map(digest).collect()
 }
