@@ -6,6 +6,8 @@
 
 **Cause.** `Client::deliver` drops a direct call after 250 ms, while the leader still works on it, and sends the batch again through a relay. No budget pays for that, or for the relay's pings.
 
-**Proposed fix.** Keep the direct call open, and send the same batch to a relay only as a paid hedge.
+**Fix.** After 250 ms the direct call makes no further try, but it waits up to a second more for the replicas that it has asked, unless they are silent. Later requests go to relays as before. A relay is probed like any other peer.
 
-**Test.** None. It needs 25 storage nodes, which do not start reliably on the cores that a test shares.
+**Cost.** A frozen leader costs the request that met it up to 300 ms more. [The crowd](../slow-spell.md) has the figures.
+
+**Test.** `a_slow_commit_is_sent_once`.

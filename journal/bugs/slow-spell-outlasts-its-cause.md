@@ -4,8 +4,8 @@
 
 **How it showed.** 25 nodes could take fewer packets than they needed for ten seconds. For 20 s after that, a tenth of the usual load was served. Calls nearly doubled, and half the ranges had no leader.
 
-**Cause.** Several kinds of call grow with delay, and no budget pays for them: each question's first round over the voters, pings, and judgements of the garbage of failed writes. The voters' queues then pass Raft's timeout.
+**Cause.** Each caller went on sending to a voter whose queue was seconds long. Dropping an expired call costs that voter nearly as much as serving it, so the queue never cleared, and it stayed over Raft's timeout.
 
-**Proposed fix.** Let a voter with no leader hold a call. Give pings one budget, and judgements one queue. Refuse requests for a silent range before their chunks are written.
+**Fix.** A peer that has left a probe unanswered gets no tries until it answers one. Probes have a budget, and requests for a range that has stopped answering are refused before their chunks are written. [The crowd](../slow-spell.md) has what each gained.
 
-**Tests.** Two in [the crowd](../slow-spell.md) are expected to fail. In `a_hundred_busy_nodes_recover_from_a_slow_spell`, nodes with 0.2 cores serve nothing 20 s after the spell, with 14.5 calls a request against 4.9 before. With 0.22 cores they have nearly recovered by then.
+**Tests.** `a_hundred_busy_nodes_recover_from_a_slow_spell`, which served nothing 20 s after the spell, `a_peer_that_answers_no_probe_gets_no_tries_until_it_does` and `a_range_that_has_stopped_answering_refuses_at_once_until_it_is_back`.

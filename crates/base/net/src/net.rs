@@ -21,7 +21,7 @@ use crate::disks::{Attachment, Disks, Ends};
 use crate::frame::{Frame, Payload};
 use crate::handlers::Handlers;
 use crate::message::{Exchange, Kind, Message};
-use crate::peers::{FailedPeer, Peers, Rank, Score};
+use crate::peers::{FailedPeer, PROBE_AFTER, Peers, Rank, Score};
 use crate::pki::{Identity, Pin, PkiError};
 use crate::shed::{Deadline, Shedder};
 use crate::stages::Stages;
@@ -418,8 +418,8 @@ impl Net {
             let net = self.clone();
             self.host.spawn(async move {
                 // The outcome lands in the score, like that of any call.
-                let _ = net.call(node, Ping, PROBE_TIMEOUT).await;
-                net.host.peers.probed(node);
+                let outcome = net.call(node, Ping, PROBE_TIMEOUT).await;
+                net.host.peers.probed(node, matches!(outcome, Err(RpcError::Timeout)));
             });
         }
         score
@@ -446,6 +446,17 @@ impl Net {
 
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.score(node) == Score::Silent
+    }
+
+    /// Tells a peer that has stopped from one that works on a long call.
+    pub async fn until_silent(&self, node: NodeId) {
+        loop {
+            self.check_on(node);
+            tokio::time::sleep(PROBE_AFTER).await;
+            if self.is_silent(node) {
+                return;
+            }
+        }
     }
 
     /// How many of this node's foreground calls `node` has answered.

@@ -169,6 +169,7 @@ impl Load {
     }
 
     async fn write(&self, catalog: &Catalog, object: Object) -> Result<(), CatalogError> {
+        catalog.check_writable(&bucket().object(object.key()).position())?;
         let seen_before = self.with_history(object, |history| {
             history.writes_begun += 1;
             history.newest_seen

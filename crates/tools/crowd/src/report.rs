@@ -137,7 +137,9 @@ impl Report {
     /// The seconds before faults that pass, and those from which the cluster must have recovered.
     fn calm_and_recovered(&self) -> Option<[Range<usize>; 2]> {
         let Scenario { warm_up, faults_at, seconds, .. } = self.scenario;
-        let spans = [warm_up..faults_at, self.scenario.recovered_from()?..seconds];
+        // A request of the last second before them may still be under way as they begin.
+        let spans =
+            [warm_up..faults_at.saturating_sub(1), self.scenario.recovered_from()?..seconds];
         Some(spans.map(|span| span.start as usize..span.end as usize))
     }
 

@@ -128,10 +128,12 @@ impl Scenario {
     pub fn from_words(words: &[&str]) -> Result<Self, clap::Error> {
         let preset = Self::try_parse_from(words)?.preset;
         let all = Self::try_parse_from(preset.options().split(' ').chain(words.iter().copied()))?;
-        if all.recovered_from().is_some_and(|at| at >= all.seconds || all.warm_up >= all.faults_at)
+        if all
+            .recovered_from()
+            .is_some_and(|at| at >= all.seconds || all.warm_up >= all.faults_at.saturating_sub(1))
         {
-            let advice = "with --for, make --faults-at later than --warm-up, and let --seconds run \
-                          for over 15 s after the faults end\n";
+            let advice = "with --for, make --faults-at at least 2 s later than --warm-up, and let \
+                          --seconds run for over 15 s after the faults end\n";
             return Err(clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, advice));
         }
         Ok(all)

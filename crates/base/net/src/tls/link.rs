@@ -25,6 +25,7 @@ use super::{
 use crate::disks::Ends;
 use crate::frame::{Frame, Payload};
 use crate::net::{Host, Ping};
+use crate::peers::Peers;
 use crate::pki::{self, Identity, Shown};
 use crate::{Lane, RpcError};
 
@@ -113,7 +114,7 @@ impl Drop for CloseOnDrop {
 impl Link {
     /// Starts connecting, with a first call waiting.
     pub fn open(
-        host: &Host,
+        host: &Arc<Host>,
         resolver: Resolver,
         route: Route,
         identity: Identity,
@@ -130,8 +131,8 @@ impl Link {
             disowned: Notify::new(),
         });
         let call = link.begin().and_then(Result::ok).expect("a new link is open and empty");
-        let guard = CloseOnDrop(link.clone());
-        host.spawn(async move { guard.0.run(&resolver, writer, identity).await });
+        let (guard, owner) = (CloseOnDrop(link.clone()), host.clone());
+        host.spawn(async move { guard.0.run(&owner.peers, &resolver, writer, identity).await });
         (link, call)
     }
 
@@ -187,7 +188,7 @@ impl Link {
         idle
     }
 
-    async fn run(&self, resolver: &Resolver, writer: Writer, identity: Identity) {
+    async fn run(&self, peers: &Peers, resolver: &Resolver, writer: Writer, identity: Identity) {
         let Route { node, address, .. } = &self.route;
         let (mut incoming, outgoing) = match self.connect(resolver, identity).await {
             Ok(stream) => split(stream),
@@ -200,7 +201,7 @@ impl Link {
         let ended = tokio::select! {
             biased;
             ended = writer.run(outgoing, wanted) => ended,
-            ended = self.deliver_replies(&mut incoming) => ended,
+            ended = self.deliver_replies(&mut incoming, peers) => ended,
             ended = first_when_woken(self.watch(), self.disowned.notified().map(Ok)) => ended,
         };
         if let Err(cause) = ended {
@@ -229,11 +230,16 @@ impl Link {
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    async fn deliver_replies(&self, incoming: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    async fn deliver_replies(
+        &self,
+        incoming: &mut (impl AsyncRead + Unpin),
+        peers: &Peers,
+    ) -> io::Result<()> {
         loop {
             let (id, payload) = read_frame(incoming).await?;
-            if let Some(waiter) = self.take_waiter(id) {
-                let _ = waiter.send(Ok(payload));
+            match self.take_waiter(id) {
+                Some(waiter) => _ = waiter.send(Ok(payload)),
+                None => peers.answered_late(self.route.node.node()),
             }
         }
     }

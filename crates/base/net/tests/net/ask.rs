@@ -129,3 +129,24 @@ async fn questions_that_nobody_answers_do_not_hold_up_the_retries_at_other_peers
     let (_, (answers, late)) = tokio::join!(stuck, async { (others.await, back_at.elapsed()) });
     assert!(answers.iter().all(Result::is_ok) && late < ms(700), "{late:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_answers_no_probe_gets_no_tries_until_it_does() {
+    let (network, peer, tries) = (Network::new(1), NodeId(1), Cell::new(0));
+    let (net, _peer) = (network.join(NodeId(99), Role::Storage), network.join(peer, Role::Storage));
+    network.isolate(peer);
+    net.until_silent(peer).await;
+    sleep(ms(1000)).await;
+    let attempt = async |_: NodeId, _| {
+        tries.update(|tries| tries + 1);
+        Ok::<_, Miss<()>>(())
+    };
+    let asks = [ASK, Ask { retries: false, ..ASK }, Ask { lane: Lane::Consensus, ..ASK }];
+    let answers = join_all(asks.iter().map(|ask| net.ask(ask, || vec![peer], attempt)));
+    let (answers, ()) = tokio::join!(answers, async {
+        sleep(ms(3000)).await;
+        assert_eq!(tries.get(), 1, "only the consensus lane goes on");
+        network.heal();
+    });
+    assert!(answers.iter().all(Result::is_ok));
+}

@@ -41,7 +41,6 @@ pub struct Crowding {
     /// By kind of batch.
     refused: [Option<Instant>; Batch::KINDS],
     asked_in_vain: Option<(NodeId, Instant)>,
-    relay_heard: Option<(NodeId, Instant)>,
 }
 
 impl Crowding {
@@ -61,14 +60,6 @@ impl Crowding {
 
     pub fn refuses(&self, kind: usize, now: Instant) -> bool {
         self.refused[kind].is_some_and(|at| now - at < REFUSES_FOR)
-    }
-
-    pub fn handle_relay_heard(&mut self, relay: NodeId, now: Instant) {
-        self.relay_heard = Some((relay, now));
-    }
-
-    pub fn has_heard(&self, relay: NodeId, since: Instant) -> bool {
-        self.relay_heard.is_some_and(|(heard, at)| heard == relay && at >= since)
     }
 
     /// It heard nothing from the range, so it may be cut off from it.

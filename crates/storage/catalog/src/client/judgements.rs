@@ -151,7 +151,7 @@ impl Client {
             let (keys, chunks): (Vec<_>, Vec<_>) =
                 queue.waiting.lock().with(first, &span).take(CHUNKS_PER_CALL).unzip();
             let request = Judge { target: route.target(), chunks, may_forward: false };
-            let verdicts = self.reach(&route, request, &JUDGEMENT).await.unwrap_or_default();
+            let verdicts = self.reach(&route, request, &JUDGEMENT, None).await.unwrap_or_default();
             if verdicts.first() == Some(&None) {
                 self.look_up(&route, first.0.clone());
             }

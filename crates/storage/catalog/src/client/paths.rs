@@ -1,17 +1,18 @@
 //! Takes a gateway's batch to its range: directly where `crowding` allows that, or else through a relay.
 //!
-//! A relay that is merely slow has the range's own delay, which a second would add to. So a late relay
-//! is probed, and the next is asked only if the probe goes unanswered.
+//! A relay that is merely slow has the range's own delay, which a second would add to. So the next is
+//! asked only once it has failed or gone silent.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use keyfall_member::Square;
 use keyfall_net::{Ask, Lane, Miss, Overloaded, RpcError, Score};
 use keyfall_types::NodeId;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Client;
 use super::directory::Route;
@@ -22,23 +23,22 @@ use crate::wire::{Batch, NotRelayed, Outcome, Relay, RelayReply, Write};
 /// A range that takes longer is in trouble, and the retries of all gateways would keep it there.
 const DIRECT_FOR: Duration = Duration::from_millis(250);
 const LISTING_DIRECT_FOR: Duration = Duration::from_secs(2);
+/// So that a leader which froze unnoticed costs less than two seconds.
+const LATE_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// After so many, a gateway relays for itself.
 const RELAYS_TRIED: usize = 3;
-const LONGEST_SILENCE: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = ANSWERS_WITHIN.saturating_add(Duration::from_millis(1500));
 
-/// A relay may be silent for at least half the time before its first probe.
 fn question(batch: &Batch) -> Ask {
-    // A repeated lookup costs its range little, but a repeated commit is logged again.
-    let (name, first_probe_ms) = match batch {
-        Batch::Lookups(_) => ("catalog relayed lookup", 16),
-        Batch::Listings(_) => ("catalog relayed scan", 60),
-        Batch::Commits(_) => ("catalog relayed commit", 60),
+    let name = match batch {
+        Batch::Lookups(_) => "catalog relayed lookup",
+        Batch::Listings(_) => "catalog relayed scan",
+        Batch::Commits(_) => "catalog relayed commit",
     };
     Ask {
         name,
         lane: Lane::Foreground,
-        soonest_hedge: Duration::from_millis(first_probe_ms),
+        soonest_hedge: super::DEADLINE,
         transfer: Duration::ZERO,
         resend_after: Duration::MAX,
         retries: false,
@@ -79,7 +79,7 @@ impl Client {
         batch: Batch,
     ) -> Result<Vec<Outcome>, Overloaded> {
         let Some(square) = self.square() else {
-            return Ok(self.call_range(route, batch).await.unwrap_or_default());
+            return Ok(self.call_range(route, batch, None).await.unwrap_or_default());
         };
         if route.crowding(|it| it.refuses(batch.kind(), Instant::now())) {
             return Err(Overloaded);
@@ -87,12 +87,9 @@ impl Client {
         let sends = AtomicUsize::new(0);
         if let Some(_call) = DirectCall::begin(&route.direct_calls, route.way(&square).direct_calls)
         {
-            let limit =
-                if matches!(batch, Batch::Listings(_)) { LISTING_DIRECT_FOR } else { DIRECT_FOR };
-            if let Ok(outcomes) = timeout(limit, self.call_range(route, batch.clone())).await {
-                return Ok(outcomes.unwrap_or_default());
+            if let Some(outcomes) = self.call_directly(route, &square, batch.clone()).await {
+                return Ok(outcomes);
             }
-            route.crowding(|it| it.handle_trouble(square.node_count(), Instant::now()));
             sends.store(1, Relaxed);
         }
         let relays = self.relays(route, &square);
@@ -101,6 +98,25 @@ impl Client {
             Write::note_unanswered_send(&mut outcomes);
         }
         Ok(outcomes)
+    }
+
+    /// `None` if a relay must try. A slow call stays open, since its leader would only get it again.
+    async fn call_directly(
+        self: &Arc<Self>,
+        route: &Route,
+        square: &Square,
+        batch: Batch,
+    ) -> Option<Vec<Outcome>> {
+        let limit =
+            if matches!(batch, Batch::Listings(_)) { LISTING_DIRECT_FOR } else { DIRECT_FOR };
+        let last_try = Instant::now() + limit;
+        let mut call = pin!(maybe_done(self.call_range(route, batch, Some(last_try))));
+        _ = timeout_at(last_try, &mut call).await;
+        if Instant::now() >= last_try {
+            route.crowding(|it| it.handle_trouble(square.node_count(), Instant::now()));
+            _ = timeout(LATE_ANSWER_WITHIN, &mut call).await;
+        }
+        call.take_output()?.or_else(|| route.is_retired().then(Vec::new))
     }
 
     /// In the order to ask them. This node is among them.
@@ -136,43 +152,16 @@ impl Client {
         batch: &Batch,
         sends: &AtomicUsize,
     ) -> Result<Vec<Outcome>, Overloaded> {
-        // So many relays have failed or gone silent.
-        let passed = &watch::Sender::new(0);
-        let (ask, began) = (question(batch), Instant::now());
-        let pass = |count: usize| passed.send_modify(|passed| *passed = count.max(*passed));
-        let until_passed = async |count| _ = passed.subscribe().wait_for(|it| *it >= count).await;
         let attempt = async |nth: usize, _| {
-            if let Some(before) = nth.checked_sub(1) {
-                let is_last_resort = nth == RELAYS_TRIED;
-                let least = if is_last_resort { LONGEST_SILENCE } else { ask.soonest_hedge / 2 };
-                tokio::select! {
-                    biased;
-                    () = until_passed(nth) => {}
-                    () = self.until_silent(route, relays[before], began, least) => pass(nth),
-                }
-            }
-            self.ask_relay(route, relays[nth], batch.clone(), sends).await.ok_or_else(|| {
-                pass(nth + 1);
-                Miss::Elsewhere(())
-            })
+            let answer = tokio::select! {
+                biased;
+                answer = self.ask_relay(route, relays[nth], batch.clone(), sends) => answer,
+                () = self.net.until_silent(relays[nth]), if relays[nth] != self.net.me() => None,
+            };
+            answer.ok_or(Miss::Elsewhere(()))
         };
-        let turns = || (0..relays.len()).take(*passed.borrow() + 2).collect();
-        self.net.ask(&ask, turns, attempt).await.unwrap_or(Ok(Vec::new()))
-    }
-
-    /// The longer a relay has been at work, the longer it may be silent. Its answers to this node's other
-    /// calls save a probe.
-    async fn until_silent(&self, route: &Route, relay: NodeId, began: Instant, least: Duration) {
-        loop {
-            let patience = (began.elapsed() / 2).clamp(least, LONGEST_SILENCE);
-            if !route.crowding(|it| it.has_heard(relay, Instant::now() - patience)) {
-                if timeout(patience, self.net.is_running(relay, CALL_TIMEOUT)).await != Ok(true) {
-                    return;
-                }
-                route.crowding(|it| it.handle_relay_heard(relay, Instant::now()));
-            }
-            sleep(2 * patience).await;
-        }
+        let turns = || (0..relays.len()).collect();
+        self.net.ask(&question(batch), turns, attempt).await.unwrap_or(Ok(Vec::new()))
     }
 
     /// `None` if another relay might do better.
@@ -194,7 +183,6 @@ impl Client {
         });
         let RelayReply { result, hint } = reply.ok()?;
         self.directory.take_hint(route, hint);
-        route.crowding(|it| it.handle_relay_heard(relay, Instant::now()));
         match result.inspect_err(|cause| route.note_trouble(relay, cause)) {
             Ok(outcomes) => Some(Ok(outcomes)),
             Err(NotRelayed::Unanswered(cause)) => {

@@ -100,18 +100,15 @@ impl Client {
         self: &Arc<Self>,
         route: &Route,
         batch: Batch,
+        last_try: Option<Instant>,
     ) -> Option<Vec<Outcome>> {
         match batch {
-            Batch::Lookups(queries) => self.read(route, queries, &LOOKUP).await,
-            Batch::Listings(queries) => self.read(route, queries, &SCAN).await,
+            Batch::Lookups(queries) => self.read(route, queries, &LOOKUP, last_try).await,
+            Batch::Listings(queries) => self.read(route, queries, &SCAN, last_try).await,
             Batch::Commits(submissions) => {
                 let write = Write { target: route.target(), submissions, may_forward: false };
-                self.reach(
-                    route,
-                    write,
-                    if self.is_relayed(route) { &COMMIT_IN_CROWD } else { &COMMIT },
-                )
-                .await
+                let ask = if self.is_relayed(route) { &COMMIT_IN_CROWD } else { &COMMIT };
+                self.reach(route, write, ask, last_try).await
             }
         }
     }
@@ -122,6 +119,7 @@ impl Client {
         route: &Route,
         all: Vec<Bytes>,
         ask: &Ask,
+        last_try: Option<Instant>,
     ) -> Option<Vec<Outcome>> {
         let (mut queries, mut slots) = (Vec::new(), HashMap::new());
         let slot_of = |query| {
@@ -136,7 +134,7 @@ impl Client {
             Some(outcomes) => outcomes,
             None => {
                 let read = Read { merged, ..Read::of(route.target(), queries) };
-                Box::pin(self.reach(route, read, ask)).await?
+                Box::pin(self.reach(route, read, ask, last_try)).await?
             }
         };
         slots.into_iter().map(|slot| outcomes.get(slot).cloned()).collect()
@@ -157,15 +155,20 @@ impl Client {
         voters
     }
 
-    /// `None` if no replica answered within the question's limit, or the range is no more.
+    /// `None` if no replica answered within the question's limit, or the range is no more. After
+    /// `last_try` it only awaits the calls that are under way, until their replicas are silent.
     pub(super) async fn reach<R: RangeCall>(
         self: &Arc<Self>,
         route: &Route,
         request: R,
         ask: &Ask,
+        last_try: Option<Instant>,
     ) -> Option<R::Answer> {
         let (began, turn) = (Instant::now(), rand::random::<u16>().into());
         let replicas = || {
+            if last_try.is_some_and(|last| Instant::now() >= last) {
+                return Vec::new();
+            }
             let replicas = self.replicas(route, &request, turn);
             // If every known voter is being evicted, no replica will say where the range has gone.
             if replicas.is_empty() || began.elapsed() >= ASK_CONTROL_AFTER {

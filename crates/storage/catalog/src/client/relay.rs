@@ -138,7 +138,7 @@ impl Client {
             let counts: Vec<_> = batches.iter().map(Batch::requests).collect();
             let Some(merged) = batches.into_iter().reduce(Batch::followed_by) else { continue };
             let began = Instant::now();
-            let Some(outcomes) = self.call_range(&route, merged).await else { continue };
+            let Some(outcomes) = self.call_range(&route, merged, None).await else { continue };
             route.backlogs[kind].lock().handle_answered(began);
             let mut outcomes = outcomes.into_iter();
             for (waiter, count) in waiters.into_iter().zip(counts) {
@@ -149,13 +149,16 @@ impl Client {
 }
 
 impl Batch {
+    pub(super) const LOOKUPS: usize = 0;
+    pub(super) const LISTINGS: usize = 1;
+    pub(super) const COMMITS: usize = 2;
     pub(super) const KINDS: usize = 3;
 
     pub(super) fn kind(&self) -> usize {
         match self {
-            Self::Lookups(_) => 0,
-            Self::Listings(_) => 1,
-            Self::Commits(_) => 2,
+            Self::Lookups(_) => Self::LOOKUPS,
+            Self::Listings(_) => Self::LISTINGS,
+            Self::Commits(_) => Self::COMMITS,
         }
     }
 

@@ -1,8 +1,9 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use futures::FutureExt;
 use keyfall_catalog::{CatalogError, Warrant};
-use keyfall_objects::{Command, Commit, ObjectChange};
+use keyfall_objects::{Command, Commit, ObjectChange, Query, Wanted};
 use keyfall_proto::settings::Settings;
 use keyfall_proto::view::{AccessKey, ClusterView, Deletion, Rights, Tenant};
 use keyfall_types::{ChunkId, KeyVersion, NodeId};
@@ -238,4 +239,25 @@ async fn a_held_up_delete_of_a_cancelled_deletion_does_not_apply_during_the_next
     delete(2).await.unwrap().unwrap();
     assert_eq!(all_versions(&catalog).await, []);
     cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_has_stopped_answering_refuses_at_once_until_it_is_back() {
+    let cluster = Cluster::in_memory(5, 5, Settings::default()).await;
+    let (catalog, name) = (&cluster.catalog, bucket().object("key"));
+    put(catalog, "key").await;
+    let query = Query::Version { name: name.clone(), version: None, bytes: Wanted::Nothing };
+    let refusals = || {
+        let read = catalog.read(query.clone()).now_or_never().is_some_and(|it| it.is_err());
+        [read, catalog.check_writable(&name.position()).is_err()]
+    };
+    nodes(1..=5).into_iter().for_each(|node| cluster.network.isolate(node));
+    tokio::join!(put(catalog, "key"), newest(catalog, "key"), async {
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(refusals(), [false; 2], "a failover is waited out");
+        sleep(Duration::from_millis(1100)).await;
+        assert_eq!(refusals(), [true; 2]);
+        cluster.network.heal();
+    });
+    assert_eq!(refusals(), [false; 2]);
 }

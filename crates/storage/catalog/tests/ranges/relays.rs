@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_catalog::Catalog;
-use keyfall_catalog::wire::{Batch, NotRelayed, Relay};
+use keyfall_catalog::wire::{Batch, NotRelayed, Relay, Write};
 use keyfall_member::{FakeHandle, Member};
 use keyfall_net::memory::Message;
 use keyfall_net::{Request, Role};
@@ -95,13 +95,13 @@ impl Crowd {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_silent_relay_is_passed_over_within_a_stall() {
+async fn a_silent_relay_is_passed_over_after_one_probe() {
     let crowd = Crowd::start().await;
     let relay = crowd.relay().await;
     crowd.cluster.network.isolate(relay);
     let began = Instant::now();
     assert_eq!(crowd.relays_asked(|_| Duration::ZERO).await.len(), 2);
-    assert!(began.elapsed() < Duration::from_millis(40), "{:?}", began.elapsed());
+    assert!(began.elapsed() < Duration::from_millis(420), "{:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,6 +110,43 @@ async fn a_relay_that_waits_for_its_range_is_not_hedged() {
     let relay = crowd.relay().await;
     let from_voters = |it: &Message| Duration::from_secs((it.from.0 <= 5 && it.to.0 > 5).into());
     assert_eq!(crowd.relays_asked(from_voters).await, [relay]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_freezes_after_it_has_answered_a_probe_is_passed_over() {
+    let crowd = Crowd::start().await;
+    let relay = crowd.relay().await;
+    for voter in nodes(1..=5) {
+        crowd.cluster.network.delay_one_way(voter, relay, Duration::from_millis(600));
+    }
+    let began = Instant::now();
+    tokio::join!(newest(crowd.gateway(CALLER), "key"), async {
+        sleep(Duration::from_millis(150)).await;
+        crowd.cluster.network.isolate(relay);
+    });
+    assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_commit_is_sent_once() {
+    let crowd = Crowd::start().await;
+    // The range's answer lets the caller send its next call directly.
+    put(crowd.gateway(CALLER), "key").await;
+    let sent = Arc::<Mutex<Vec<String>>>::default();
+    let noted = sent.clone();
+    crowd.cluster.network.watch(move |message| {
+        if message.from == CALLER && !message.is_reply {
+            noted.lock().push(message.method.into());
+        }
+        Duration::from_millis(if message.is_reply && message.method == Write::METHOD {
+            600
+        } else {
+            0
+        })
+    });
+    put(crowd.gateway(CALLER), "key").await;
+    let sent = |method: &str| sent.lock().iter().any(|it| it == method);
+    assert!(sent(Write::METHOD) && !sent(Relay::METHOD));
 }
 
 #[tokio::test(start_paused = true)]

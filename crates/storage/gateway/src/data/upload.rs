@@ -58,6 +58,8 @@ pub(crate) async fn stage(
     body: impl Stream<Item = S3Result<Bytes>>,
 ) -> S3Result<Staged> {
     backend.check_quota(object.tenant)?;
+    let writable = backend.catalog.check_writable(&object.position());
+    writable.map_err(|error| unavailable("catalog", error))?;
     let ticket = backend.catalog.begin_write();
     let mut chunks = Chunks {
         backend: backend.clone(),
