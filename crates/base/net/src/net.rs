@@ -448,6 +448,11 @@ impl Net {
         self.score(node) == Score::Silent
     }
 
+    /// Whether it has left a probe unanswered until that gave up. A call would only lengthen its queue.
+    pub fn is_stalled(&self, node: NodeId) -> bool {
+        self.is_silent(node) && self.host.peers.is_stalled(node)
+    }
+
     /// Tells a peer that has stopped from one that works on a long call.
     pub async fn until_silent(&self, node: NodeId) {
         loop {

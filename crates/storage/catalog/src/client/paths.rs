@@ -134,6 +134,7 @@ impl Client {
         // All gateways choose the same few, whatever each has seen, or trouble would multiply the relays.
         let in_turn = square.relays(lot, route.way(square).relays);
         let mut relays: Vec<_> = in_turn.filter(is_fit).take(RELAYS_TRIED).collect();
+        relays.retain(|node| !self.net.is_stalled(*node));
         let in_vain = route.crowding(|it| it.relay_asked_in_vain(Instant::now()));
         relays.sort_by_cached_key(|node| {
             (self.net.score(*node).max(Score::Slow), Some(*node) == in_vain)
