@@ -6,6 +6,10 @@
 
 **Cause.** A node neither hands over nor fetches the copies of a group that is due back. So `show_stuck` reports a trouble, and control moves no group to a sick node.
 
-**Proposed fix.** Let it drop the damaged copies of such a group by the rule of `hand_over`. Or give up the returns of a node that is sick.
+**Fix.** A node without a seat drops a damaged copy by `may_drop`, even while it keeps the group's other copies. That holds for a group that is due back, and for one whose offer fails, as under 4+2 beside a dead member. The move back then fetches the chunk.
 
-**Test.** `test_a_job_ends_though_a_node_returns_with_bad_records` is expected to fail.
+**Not chosen.** To give up the returns of a sick node. It would still be sick for no fault of its disk, and would copy all its groups again.
+
+**Cost.** One offer and one inspection every few seconds for each such group, while it has damage.
+
+**Test.** `test_a_job_ends_though_a_node_returns_with_bad_records`. The simulation's outages now bring a node back early, with flipped bits.

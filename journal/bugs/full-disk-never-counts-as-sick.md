@@ -6,6 +6,8 @@
 
 **Cause.** The store's probe writes a new file before it reads, and a lack of space is excused. Control excuses a failing sweep on a full disk too.
 
-**Proposed fix.** Probe a block that exists, and read it even if the write finds no space.
+**Fix.** If the probe's write finds no space, it reads the folder's superblock directly from the device.
 
-**Test.** None yet. One kept a small disk full and failed its reads. The job ended in one run of ten, perhaps because a block was free for a moment, so it cannot be an expected failure.
+**Cost.** One read a second on a full disk that has another trouble.
+
+**Test.** `a_job_ends_beside_a_disk_that_has_no_free_block_and_fails_its_reads`, in the simulation. A test on real processes could not keep every block taken.

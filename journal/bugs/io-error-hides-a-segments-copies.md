@@ -10,8 +10,6 @@ A model found it by reading the code, and a unit test then showed it.
 
 **Not chosen.** To take them in at the start itself. Peers may have supplied the same chunks again, and two records cannot be compared while one file has a bad block. The sound segment would then be unread too.
 
-**Left.** A segment stays unread while its bad block does, until a job gives it up or the disk is replaced. Over 256 such blocks in one read still end a try before it has found any record.
+**Left.** The file stays while its bad block does, until a job or a departure gives it up. It [holds up no repair](../unread-segments.md) meanwhile. Over 256 such blocks in one read still end a try before it has found any record, which has no test.
 
 **Test.** `a_segment_that_an_io_error_leaves_unread_still_gives_its_other_copies`.
-
-**Expected failure.** `a_segment_with_no_footer_does_not_stay_unread_for_one_io_error` shows that the segment is still unread after an hour, though the node has all its chunks again. The case of over 256 blocks has no test.

@@ -6,6 +6,8 @@
 
 **Cause.** The write is closed only once its gateway is evicted. Until then `show_stuck` reports a trouble. Three of four nodes are then unfit, and `is_widespread` stops the eviction.
 
-**Proposed fix.** Show a damaged copy that waits only for a dead member as a blocker that names that member, and not as a trouble of the disk.
+**Fix.** Repair notes why the other witnesses cannot replace a damaged copy: it is lost, or one of them does not answer. The sweep reports that member instead of a trouble, so the node is not sick. `status` shows `member-awaited` on the member.
 
-**Test.** `test_a_job_ends_beside_torn_records_of_a_dead_gateway` is expected to fail.
+**Cost.** None. Until the format has risen, the blocker is only `sweeping`.
+
+**Test.** `test_a_job_ends_beside_torn_records_of_a_dead_gateway`.

@@ -47,25 +47,24 @@ def has_stuck_sweep(lab: Lab, name: str) -> bool:
     return "sweep" in lab.member(name)["troubles"]
 
 
-@open_bug("evicted-node-waits-for-dead-one")
 def test_an_evicted_node_rejoins_beside_a_dead_one(lab: Lab) -> None:
     coded(lab, "4+2").store(30, 200_000)
     lab.settle()
     lab.kill("storage-1")
-    insist(lab, "node", "evict", "storage-1", "--yes")
+    lab.order("settings", "set", "evict_after=10s")
     require(within(120, lambda: lab.member("storage-1")["state"] == "evicted", 1), "no eviction")
     lab.kill("storage-2")
 
     lab.dev("start", "storage-1", "--no-wait")
 
-    expect_end(
-        lambda: lab.member("storage-1")["state"] == "member",
-        lambda: "too few of the group's members answered" in lab.log("storage-1"),
-        "it does not rejoin, and the dead node has no successor",
-    )
+    lab.begin_job("acme")
+
+    def has_ended() -> bool:
+        return lab.is_done("acme") and lab.member("storage-2")["state"] == "evicted"
+
+    expect(within(150, has_ended, 1), "it does not rejoin, and the dead node has no successor")
 
 
-@open_bug("bad-record-keeps-groups-away")
 def test_a_job_ends_though_a_node_returns_with_bad_records(lab: Lab) -> None:
     """Its groups have moved early, and are held on their way back until its sweep has run."""
     acme(lab, 100, zones="abcd")
@@ -91,7 +90,6 @@ def test_a_job_ends_though_a_node_returns_with_bad_records(lab: Lab) -> None:
     )
 
 
-@open_bug("torn-records-stop-eviction")
 def test_a_job_ends_beside_torn_records_of_a_dead_gateway(lab: Lab) -> None:
     """Uploads are begun until the gateway is itself among a chunk's three holders."""
     tenant, nodes = acme(lab, zones="abcd").tenant, SEVEN[:4]
@@ -123,13 +121,13 @@ def test_a_job_ends_beside_torn_records_of_a_dead_gateway(lab: Lab) -> None:
     def are_sick() -> bool:
         return all(has_stuck_sweep(lab, name) for name in torn)
 
-    within(90, are_sick, 1)  # Or the eviction could begin first.
+    # Or the eviction could begin first.
+    require(within(90, lambda: are_sick() or "member-awaited" in lab.blockers("acme"), 1), "no wait")
     lab.order("settings", "set", "evict_after=5s")
 
-    expect_end(lambda: lab.is_done("acme"), are_sick, "the dead node stays, and the job stands")
+    expect(within(90, lambda: lab.is_done("acme"), 1), "the dead node stays, and the job stands")
 
 
-@open_bug("drain-keeps-written-off-shard")
 def test_a_node_whose_disk_was_once_replaced_is_drained_after_a_write_off(lab: Lab) -> None:
     bucket = coded(lab, "3+3")
     lab.order("settings", "set", "compare_every=5s")

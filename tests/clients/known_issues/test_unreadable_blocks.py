@@ -73,7 +73,6 @@ def test_the_audit_is_intact_after_a_failed_append_and_a_crash(lab: Lab) -> None
     )
 
 
-@open_bug("unread-segments-wait-for-each-other")
 def test_a_job_ends_though_two_nodes_cannot_read_a_footer(lab: Lab) -> None:
     acme(lab).store(40, 100_000)
     lab.settle()
@@ -90,7 +89,6 @@ def test_a_job_ends_though_two_nodes_cannot_read_a_footer(lab: Lab) -> None:
     )
 
 
-@open_bug("unread-segment-stops-drain")
 def test_a_node_with_an_unread_segment_is_drained(lab: Lab) -> None:
     leave_a_segment_unread(lab)
 
@@ -103,7 +101,6 @@ def test_a_node_with_an_unread_segment_is_drained(lab: Lab) -> None:
     )
 
 
-@open_bug("unread-segment-stops-refill")
 def test_a_lost_disk_is_refilled_beside_an_unread_segment(lab: Lab) -> None:
     leave_a_segment_unread(lab)
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::{KeyReport, NodeLoad};
 use keyfall_proto::lease::{CleanReport, Grant, RENEWALS_PER_LEASE, RelayRenewal, Renew, Renewal};
-use keyfall_proto::standing::Work;
+use keyfall_proto::standing::{Standing, Work};
 use keyfall_proto::view::Membership;
 use keyfall_types::{
     DiskCounter, FormatVersion, NodeId, Revision, TenantId, Timestamp, until_bytes,
@@ -109,13 +109,13 @@ impl Shared {
         let counter = match (timeout(period, &mut advance).await, &*last_synced) {
             (Ok(counter), _) => counter?,
             (Err(_), Some(last)) if self.is_gateway() => {
-                // Control will not see the store's lease lapse, and so could not discount this.
-                standing.groups_uncompared = standing.groups_uncompared.max(1);
-                tokio::select! {
+                let counter = tokio::select! {
                     biased;
                     counter = advance => counter?,
                     never = self.keep_renewing_gateway(last, period) => never,
-                }
+                };
+                self.discount_comparisons(&mut standing, period);
+                counter
             }
             (Err(_), _) => advance.await?,
         };
@@ -153,6 +153,14 @@ impl Shared {
         Ok(())
     }
 
+    /// While the gateway renews alone, control does not see the store's lease lapse. So the node's word
+    /// on compared copies stands only if that lease will last until the next renewal.
+    fn discount_comparisons(&self, standing: &mut Standing, period: Duration) {
+        let may_lapse = self.leases.borrow().store.time_left(lease::now()) <= Some(period);
+        let uncompared = self.standing().groups_uncompared.max(may_lapse.into());
+        standing.groups_uncompared = standing.groups_uncompared.max(uncompared);
+    }
+
     fn is_gateway(&self) -> bool {
         self.is_storage(&self.view.load()) && !self.me.is_further_disk()
     }
@@ -180,7 +188,7 @@ impl Shared {
             let has_new_fence = self.fenced_in_memory.notified();
             let mut due = Instant::now() + period;
             let is_wanted = !self.is_being_evicted() && !self.superseded.is_cancelled();
-            if is_wanted && let Err(error) = self.renew_gateway(last).await {
+            if is_wanted && let Err(error) = self.renew_gateway(last, period).await {
                 tracing::warn!(%error, "cannot renew the gateway's lease");
                 due = Instant::now() + period / 4;
             }
@@ -188,14 +196,14 @@ impl Shared {
         }
     }
 
-    async fn renew_gateway(&self, last: &Renewal) -> io::Result<()> {
+    async fn renew_gateway(&self, last: &Renewal, period: Duration) -> io::Result<()> {
         let number = self.number_renewal();
         if !self.leases.borrow().store.is_held(lease::now()) {
             self.report_trouble(Work::Lease, Some(STALLED_DISK.into()));
         }
         let mut standing = last.standing.clone().unwrap_or_default();
         standing.troubles = self.standing().troubles;
-        standing.groups_uncompared = standing.groups_uncompared.max(1);
+        self.discount_comparisons(&mut standing, period);
         let renewal = Renewal {
             clean: Vec::new(),
             standing: Some(standing),

@@ -43,7 +43,9 @@ pub(crate) struct Reports {
     /// Each counts as trouble with [`Work::Store`], whatever the store itself reports.
     hung_volumes: BTreeMap<VolumeKind, String>,
     comparisons: BTreeMap<GroupId, Comparison>,
-    fill_failures: BTreeMap<GroupId, FillFailure>,
+    fill_failures: Failures<GroupId>,
+    /// Under `None`, what belongs to no one group.
+    hand_over_failures: Failures<Option<GroupId>>,
     is_nearly_full: bool,
     catalog_only: bool,
     log_handed_over_at: Option<Revision>,
@@ -63,10 +65,33 @@ pub(crate) struct Reports {
 /// Some sweeps' bytes done and left, the patience with them, and since when all that holds.
 type Stand = ((u64, u64), Duration, Instant);
 
-struct FillFailure {
+struct Failure {
     first: Instant,
     last: Instant,
     cause: String,
+}
+
+/// Work that fails at every try.
+struct Failures<K>(BTreeMap<K, Failure>);
+
+impl<K> Default for Failures<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord> Failures<K> {
+    fn note(&mut self, work: K, cause: Option<String>) {
+        let last = Instant::now();
+        let first = self.0.remove(&work).map_or(last, |earlier| earlier.first);
+        self.0.extend(cause.map(|it| (work, Failure { first, last, cause: shortened(&it) })));
+    }
+
+    fn lasting(&mut self) -> impl Iterator<Item = (&K, &str)> {
+        self.0.retain(|_, failure| failure.last.elapsed() < FAILURE_REMEMBERED);
+        let lasting = self.0.iter().filter(|(_, it)| it.last - it.first >= STALL);
+        lasting.map(|(work, failure)| (work, &*failure.cause))
+    }
 }
 
 struct Comparison {
@@ -98,7 +123,7 @@ fn patience_with_sweeps(
     view: &ClusterView,
     sweeps: &[(TenantId, SweepProgress)],
 ) -> Option<Duration> {
-    let able = sweeps.iter().filter(|(_, sweep)| sweep.stuck.is_empty() && !sweep.lacks_keys);
+    let able = sweeps.iter().filter(|(_, sweep)| !sweep.waits_for_others());
     let steerings = able.filter_map(|(id, _)| Some(view.tenants.get(id)?.pace()));
     let mut running = steerings.filter(|steering| !steering.paused).peekable();
     running.peek()?;
@@ -143,12 +168,12 @@ impl Member {
 
     /// With `None` once the fill has succeeded, or got further.
     pub fn report_fill_failure(&self, group: GroupId, cause: Option<String>) {
-        let failures = &mut self.shared.reports.lock().fill_failures;
-        let last = Instant::now();
-        let first = failures.remove(&group).map_or(last, |earlier| earlier.first);
-        failures.extend(
-            cause.map(|cause| (group, FillFailure { first, last, cause: shortened(&cause) })),
-        );
+        self.shared.reports.lock().fill_failures.note(group, cause);
+    }
+
+    /// With `None` once the node has let go of those copies, or is to keep them.
+    pub fn report_hand_over_failure(&self, group: Option<GroupId>, cause: Option<String>) {
+        self.shared.reports.lock().hand_over_failures.note(group, cause);
     }
 
     /// Control moves no groups to the node while it is.
@@ -299,10 +324,10 @@ impl Shared {
         self.check_disk_calls(&view);
         let attends_since = *self.attends_since.borrow();
         let mut reports = self.reports.lock();
-        reports.fill_failures.retain(|_, failure| failure.last.elapsed() < FAILURE_REMEMBERED);
-        let failures = reports.fill_failures.iter().filter(|(_, it)| it.last - it.first >= STALL);
-        let failures = failures.map(|(id, failure)| format!("group {id}: {}", failure.cause));
         let is_nearly_full = reports.is_nearly_full && !reports.troubles.contains_key(&Work::Space);
+        let hand_over_failure = reports.hand_over_failures.lasting().next().map(|it| it.1.into());
+        let failures = reports.fill_failures.lasting();
+        let failures = failures.map(|(id, cause)| format!("group {id}: {cause}"));
         // Control hears one cause, and a wait for a source must not hide this node's own.
         let fill_failure = failures
             .chain(is_nearly_full.then(|| NEARLY_FULL.into()))
@@ -324,6 +349,7 @@ impl Shared {
                 .filter(|_| view.format >= FormatVersion::V8),
             capacity_bytes: load.stored_bytes + load.free_bytes,
             fill_failure,
+            hand_over_failure,
             ..Standing::default()
         };
         // It harms no data, so it must not get the node evicted.

@@ -98,6 +98,11 @@ pub struct IsAllRewritten {
     pub after: Revision,
 }
 
+/// From a node that cannot read a segment of this tenant. Has a survey since the node's start found
+/// each of the tenant's chunks safe? Control starts one if need be, so the node asks until it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsAllSafe(pub TenantId);
+
 /// What one range found in its part of a survey. A later report for the same span replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SurveyFinding {
@@ -279,11 +284,19 @@ pub struct SweepProgress {
     /// It waits for a turn, keys or space, which other sweeps may have. Only its own node needs this.
     #[serde(skip)]
     pub is_queued: bool,
+    /// A damaged copy can be neither replaced nor called lost until this member answers.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub awaited: Option<NodeId>,
 }
 
 impl SweepProgress {
     pub fn is_held_up(&self) -> bool {
-        self.trouble.is_some() || self.lacks_keys || !self.stuck.is_empty()
+        self.trouble.is_some() || self.waits_for_others()
+    }
+
+    /// Whether it stands still for a reason that says nothing against its node.
+    pub fn waits_for_others(&self) -> bool {
+        self.lacks_keys || !self.stuck.is_empty() || self.awaited.is_some()
     }
 }
 
@@ -506,5 +519,6 @@ requests! {
     FindRanges => ControlResult<Vec<RangeDescriptor>>, "control.find-ranges", Foreground, [Storage, Key];
     PlaceRange => ControlResult<Vec<NodeId>>, "control.place-range", Foreground, [Storage];
     IsAllRewritten => ControlResult<bool>, "control.is-all-rewritten", Foreground, [Storage];
+    IsAllSafe => ControlResult<bool>, "control.is-all-safe", Foreground, [Storage];
     ReportSurveys => ControlResult<()>, "control.report-surveys", Foreground, [Storage];
 }

@@ -116,6 +116,9 @@ pub struct Standing {
     /// Why it cannot follow its mounts, and what to do.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub mount_warning: Option<String>,
+    /// Why it has failed for half a minute to let go of copies that it is no longer to keep.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub hand_over_failure: Option<String>,
 }
 
 impl Standing {

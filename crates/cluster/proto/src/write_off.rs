@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_net::requests;
-use keyfall_types::{ChunkId, Incarnation, NodeId};
+use keyfall_types::{ChunkId, Incarnation, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::control::ControlResult;
@@ -16,6 +16,9 @@ pub struct WrittenOff {
     pub chunks: BTreeSet<ChunkId>,
     pub ordered: Act,
     pub unsearched: Vec<(NodeId, Unsearched)>,
+    /// The disks that were searched, of the nodes that are listed for a former one.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub searched: BTreeMap<NodeId, Incarnation>,
 }
 
 /// Why a disk was not searched, and so may have a copy.
@@ -40,14 +43,18 @@ impl Tenant {
     pub fn is_written_off(&self, chunk: ChunkId) -> bool {
         self.written_off.iter().any(|order| order.chunks.contains(&chunk))
     }
-
-    /// Whether a chunk is written off that this node's disk was not searched for.
-    pub fn is_written_off_without(&self, node: NodeId) -> bool {
-        self.written_off.iter().flat_map(|order| &order.unsearched).any(|(id, _)| *id == node)
-    }
 }
 
 impl ClusterView {
+    /// Whether a chunk of the tenant is written off that the node's present disk was not searched for.
+    pub fn is_written_off_without(&self, tenant: TenantId, node: NodeId) -> bool {
+        let disk = self.nodes.get(&node).map(|it| it.incarnation);
+        self.tenants.get(&tenant).into_iter().flat_map(|it| &it.written_off).any(|order| {
+            order.unsearched.iter().any(|(id, _)| *id == node)
+                && order.searched.get(&node).is_none_or(|searched| Some(*searched) != disk)
+        })
+    }
+
     /// It looks at every tenant, so call it only for chunks that lack copies.
     pub fn written_off_chunks(&self) -> BTreeSet<ChunkId> {
         let orders = self.tenants.values().flat_map(|tenant| &tenant.written_off);
@@ -80,7 +87,7 @@ pub struct LostChunk {
 /// What control's leader logs once the search has found nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FruitlessSearch {
-    pub tenant: keyfall_types::TenantId,
+    pub tenant: TenantId,
     pub chunks: BTreeSet<ChunkId>,
     pub disks: BTreeMap<NodeId, Incarnation>,
 }

@@ -14,8 +14,10 @@ use keyfall_proto::operator::Holdings;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::{ClusterView, Job, Steering};
 use keyfall_sched::{Activity, Class, Lane, Next, Rank, TURNS_AT_ONCE, Task, Way};
-use keyfall_store::{Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, SegmentName, Store};
-use keyfall_types::{Backoff, ChunkId, GroupId, KeyVersion, Revision, TenantId};
+use keyfall_store::{
+    Amount, Claim, Phase, SegmentId, SegmentInfo, SegmentKey, SegmentName, Store, Unmended,
+};
+use keyfall_types::{Backoff, ChunkId, GroupId, KeyVersion, NodeId, Revision, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -127,6 +129,7 @@ struct State {
     /// Since when passes have ended with damaged copies.
     damaged_since: Option<Instant>,
     stuck: Vec<(GroupId, LackingChunk)>,
+    awaited: Option<NodeId>,
     /// What the last pass or walk found.
     trouble: Option<String>,
     /// The last run that failed, and when.
@@ -308,6 +311,7 @@ impl Sweep {
             copies_done: totals.copies + pending.copies,
             key_calls: totals.key_calls,
             stuck: stuck.map(|(_, chunk)| chunk.clone()).collect(),
+            awaited: state.awaited,
             trouble: state.trouble(),
             lacks_keys: state.own_trouble().is_none() && state.trouble().is_some(),
             is_queued: self.waits_for_turn_or_keys()
@@ -460,13 +464,7 @@ impl Sweep {
     async fn give_up_if_all_is_rewritten(&self, unread: &[SegmentName]) {
         let member = &self.opener().member;
         // The survey passes over a chunk that is written off, whose last copy may be in one of them.
-        if unread.is_empty()
-            || member
-                .view()
-                .tenants
-                .get(&self.tenant)
-                .is_some_and(|it| it.is_written_off_without(member.me()))
-        {
+        if unread.is_empty() || member.view().is_written_off_without(self.tenant, member.me()) {
             return;
         }
         let versions = unread.iter().map(|name| name.key.version).collect();
@@ -486,7 +484,13 @@ impl Sweep {
     async fn show_stuck(&self, damaged: Vec<(GroupId, ChunkId)>) {
         let since = self.state.lock().damaged_since.unwrap_or_else(Instant::now);
         let (mut stuck, has_lasted) = (Vec::new(), since.elapsed() >= STUCK_AFTER);
+        let mut awaited = None;
         for &(group, chunk) in if has_lasted { &damaged[..] } else { &[] } {
+            // That says nothing against this node, which must not turn sick for it.
+            if let Some(Unmended::Awaits(member)) = self.store().why_unmended(group, chunk) {
+                awaited = Some(member);
+                continue;
+            }
             match self.store().header(group, chunk).await.map(|header| header.owner.object) {
                 Ok(object) if self.store().is_lost(group, chunk) => {
                     stuck.push((group, LackingChunk { chunk, object, good_copies: 0 }));
@@ -498,7 +502,8 @@ impl Sweep {
             }
         }
         let mut state = self.state.lock();
-        (state.stuck, state.damaged_since) = (stuck, damaged.first().map(|_| since));
+        (state.stuck, state.awaited) = (stuck, awaited);
+        state.damaged_since = damaged.first().map(|_| since);
     }
 
     /// Several of these overlap one run's key calls, sync and unlink with another's copying.
@@ -547,15 +552,19 @@ impl Sweep {
         {
             let (mut segments, view) = (self.segments_left(), self.opener().member.view());
             pass.is_small = is_small(live_amount(&segments));
-            segments.retain(|s| s.phase == Phase::Sealed && !s.name.is_foreign(&view));
+            // An unread segment goes only once other copies are rewritten, and those may be in one too.
+            let has_work = |s: &SegmentInfo| {
+                s.phase == Phase::Sealed || s.phase == Phase::Unread && s.live_copies > 0
+            };
+            segments.retain(|s| has_work(s) && !s.name.is_foreign(&view));
             segments.retain(|s| !pass.tried.contains(&s.name.id));
             (pass.untried, pass.ordered_at) =
                 (plan::sweep_order(segments, &lacked), Some(Instant::now()));
         }
         let run = plan::next_run(&mut pass.untried, store.segment_bytes(), &lacked);
         pass.tried.extend(run.iter().flatten().map(|segment| segment.name.id));
-        let claim_all =
-            |step: plan::Step| step.iter().filter_map(|s| store.claim(s.name.id)).collect();
+        let claim = |segment: &SegmentInfo| store.claim_even_if_unread(segment.name.id);
+        let claim_all = |step: plan::Step| step.iter().filter_map(claim).collect();
         (run.into_iter().map(claim_all).collect(), pass.is_small)
     }
 

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::view::Group;
+use keyfall_store::Unmended;
 use keyfall_types::{ChunkId, GroupId, NodeId};
 use tokio::time::Instant;
 
-use crate::duty::{Condition, Own, may_drop, may_give_up};
+use crate::duty::{Condition, Own, is_still_stray, may_drop, may_give_up};
 use crate::wire::InspectCopies;
 use crate::{Repair, SLOW_CALL};
 
@@ -63,36 +64,52 @@ impl Repair {
             && self.store.is_ruined(id, chunk).await == Ok(true)
     }
 
-    /// Of copies that are ruined here, those that the witnesses cannot give back just now.
-    pub(crate) async fn unreadable_on_witnesses(
+    /// A node without a seat cannot replace its damaged copies. They would hold up its sweep, so they
+    /// go even while it keeps the group's others. `takers` have taken its offer.
+    pub(crate) async fn drop_damaged_strays(
         &self,
         id: GroupId,
         group: &Group,
-        ruined: Vec<ChunkId>,
-    ) -> BTreeSet<ChunkId> {
-        let (me, mut unheld) = (self.net.me(), BTreeSet::new());
-        for batch in ruined.chunks(CHUNKS_PER_INSPECTION) {
-            let answers = self.inspect(id, group, batch).await;
-            let stays = |at: &usize| !may_drop(me, group, Own::Ruined, &readers(&answers, *at));
-            unheld.extend((0..batch.len()).filter(stays).map(|at| batch[at]));
+        takers: &BTreeSet<NodeId>,
+    ) {
+        let (me, chunks) = (self.net.me(), self.damaged_in(id));
+        if chunks.is_empty() {
+            return;
         }
-        unheld
+        let written_off = self.member.view().written_off_chunks();
+        for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
+            let (answers, mut spare) = (self.inspect(id, group, batch).await, Vec::new());
+            for (at, &chunk) in batch.iter().enumerate().filter(|it| !written_off.contains(it.1)) {
+                let readers = readers(&answers, at);
+                let may_go = may_drop(me, group, Own::Intact, &(&readers & takers))
+                    || may_drop(me, group, Own::Ruined, &readers)
+                        && self.is_ruined(id, chunk).await;
+                spare.extend(may_go.then_some((id, chunk)));
+            }
+            self.store.drop_while(&spare, |view| is_still_stray(view, me, id, group)).await;
+        }
     }
 
-    /// Those of which the other witnesses have too few sound shards. One that is down may have more.
-    pub(crate) async fn lost_among(&self, id: GroupId, chunks: &[ChunkId]) -> Vec<ChunkId> {
-        let (view, mut lost) = (self.member.view(), Vec::new());
-        let Some(group) = view.groups.get(&id) else { return lost };
-        let others = group.witnesses().filter(|node| *node != self.net.me()).count();
+    /// Those of which the other witnesses that answer have too few sound shards.
+    pub(crate) async fn unmended_among(
+        &self,
+        id: GroupId,
+        chunks: &[ChunkId],
+    ) -> Vec<(ChunkId, Unmended)> {
+        let (view, mut unmended) = (self.member.view(), Vec::new());
+        let Some(group) = view.groups.get(&id) else { return unmended };
         for batch in chunks.chunks(CHUNKS_PER_INSPECTION) {
             let answers = self.inspect(id, group, batch).await;
-            let is_lost = |at: &usize| {
-                answers.values().filter_map(|answer| answer.get(*at)).count() == others
-                    && readers(&answers, *at).len() < group.code().needed()
+            let has_answered = |node: &NodeId| {
+                *node == self.net.me()
+                    || answers.get(node).is_some_and(|it| it.len() == batch.len())
             };
-            lost.extend((0..batch.len()).filter(is_lost).map(|at| batch[at]));
+            let silent = group.witnesses().find(|node| !has_answered(node));
+            let why = silent.map_or(Unmended::Lost, Unmended::Awaits);
+            let is_short = |at: &usize| readers(&answers, *at).len() < group.code().needed();
+            unmended.extend((0..batch.len()).filter(is_short).map(|at| (batch[at], why)));
         }
-        lost
+        unmended
     }
 
     async fn is_beyond_hope(&self, id: GroupId, chunk: ChunkId) -> bool {

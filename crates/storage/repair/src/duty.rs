@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::view::{ClusterView, Code, Group, ShardId};
-use keyfall_types::{ChunkId, NodeId};
+use keyfall_types::{ChunkId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,12 @@ pub fn duty(me: NodeId, group: &Group) -> Duty {
     } else {
         Duty::HandOver
     }
+}
+
+/// Whether what a node without a seat has found out about `group` still holds in `view`.
+pub fn is_still_stray(view: &ClusterView, me: NodeId, id: GroupId, group: &Group) -> bool {
+    // An appointment leaves the epoch as it is.
+    view.groups.get(&id).is_some_and(|now| now.epoch == group.epoch && !now.has_deputy_on(me))
 }
 
 /// Whether `nodes` include a witness of every acknowledged write (rule 10).

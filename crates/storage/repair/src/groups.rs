@@ -17,7 +17,7 @@ use crate::bulk::BulkCopy;
 use crate::compare::{SLICES_PER_LIST, Take};
 use crate::duty::{
     Duty, Fill, Own, Sources, are_enough_holders, awaits_unread_segments, awaits_withheld_chunks,
-    duty, is_comparison_enough, judge_fill, may_be_acknowledged, may_drop,
+    duty, is_comparison_enough, is_still_stray, judge_fill, may_be_acknowledged, may_drop,
 };
 use crate::last_copies::{LastCopies, is_remnant, is_sought, last_copies};
 use crate::obtain::Awaited;
@@ -34,6 +34,9 @@ const SLOWEST_LOOK: Duration = Duration::from_hours(1);
 const ERASE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Most differences are writes that have not arrived yet.
 const TIME_TO_ARRIVE: Duration = Duration::from_millis(300);
+
+const KEEPS_UNREAD: &str =
+    "this node keeps segments that it cannot read, since they may hold the last copies of chunks";
 
 /// Ends once the group has split, or is neither held on this node nor on its disk. No two tasks
 /// have a chunk in common, so a drop never runs beside a fill (rule 15).
@@ -95,6 +98,9 @@ impl Task for GroupTask {
         if self.seen.as_ref().is_none_or(|group| duty(repair.net.me(), group) != Duty::Fill) {
             repair.forget_fill(id);
         }
+        if self.seen.as_ref().is_none_or(|group| duty(repair.net.me(), group) != Duty::HandOver) {
+            repair.member.report_hand_over_failure(Some(id), None);
+        }
         let Some(group) = &self.seen else {
             return Ok(if heirs(&view, id).next().is_some() { Next::Done } else { Next::Wait });
         };
@@ -106,7 +112,12 @@ impl Task for GroupTask {
                 let offered = repair.offer(id, group).await.map(|_| true);
                 self.plan_comparison(&view, offered);
             }
-            Duty::HandOver => return repair.hand_over(id, group).await.map(|()| Next::Done),
+            Duty::HandOver => {
+                let outcome = repair.hand_over(id, group).await;
+                let cause = |error: &RepairError| format!("group {id}: {}", error.naming(&view));
+                repair.member.report_hand_over_failure(Some(id), outcome.as_ref().err().map(cause));
+                return outcome.map(|()| Next::Done);
+            }
             // Its peers would give it nothing.
             _ if view.is_denied_keys(repair.net.me()) => {
                 (self.until_comparison, self.is_due) = (FIRST_COMPARISON_WITHIN, false);
@@ -124,7 +135,7 @@ impl Task for GroupTask {
                 };
                 let failure = filled.as_ref().err().filter(|_| repair.store.summary(id) == before);
                 self.stuck = failure.map(|_| stuck.unwrap_or((group.epoch, began)));
-                repair.member.report_fill_failure(id, failure.map(|error| error.to_string()));
+                repair.member.report_fill_failure(id, failure.map(|error| error.naming(&view)));
                 filled?;
             }
             Duty::Keep if self.is_due => {
@@ -201,22 +212,23 @@ impl Repair {
             }
             // Once is enough: a node that is evicted again must also start again.
             let is_to_erase = tasks.is_empty() && !has_rejoined && self.member.is_evicted();
-            let keeps_unread = is_to_erase && self.may_have_unread_last_copies(&view);
+            let me = view.nodes.get(&self.net.me());
+            let empties =
+                tasks.is_empty() && me.is_some_and(|me| me.membership == Membership::Leaving);
+            let keeps_unread = (is_to_erase || empties) && self.may_have_unread_last_copies(&view);
             if keeps_unread && !std::mem::replace(&mut has_warned, true) {
-                tracing::warn!(
-                    "this evicted node keeps segments that it cannot read, since they may hold the \
-                     last copies of chunks; mend its disk"
-                );
+                tracing::warn!("{KEEPS_UNREAD}; mend its disk");
             }
+            self.member.report_hand_over_failure(None, keeps_unread.then(|| KEEPS_UNREAD.into()));
             // This comes second, since a segment's copies are in the index before it counts as read.
             if is_to_erase && !keeps_unread && self.store.groups_in(&view).is_empty() {
                 self.rejoin_empty().await;
                 has_rejoined = true;
             }
-            let me = view.nodes.get(&self.net.me());
-            let empties =
-                tasks.is_empty() && me.is_some_and(|me| me.membership == Membership::Leaving);
             if empties {
+                // The survey of a departure begins as its last group leaves, so it has passed.
+                let spare = self.store.unread_segments().into_iter().filter(|_| !keeps_unread);
+                spare.for_each(|segment| self.store.give_up_unread(segment));
                 match self.store.erase_dead().await {
                     Ok(true) => self.member.report_empty(view.revision),
                     Ok(false) => {}
@@ -414,19 +426,15 @@ impl Repair {
     pub(crate) async fn hand_over(&self, id: GroupId, group: &Group) -> Result<(), RepairError> {
         self.store.drain_writes(id, group.epoch).await?;
         let revived = self.store.revived_copies();
+        let offered = match self.store.has_any(id) {
+            true => self.offer(id, group).await,
+            false => Ok(BTreeSet::new()),
+        };
+        self.drop_damaged_strays(id, group, offered.as_ref().unwrap_or(&BTreeSet::new())).await;
         let has_sound = self.store.all_entries(id).any(|copy| !copy.is_damaged());
-        let takers = match self.store.has_any(id) {
-            true if has_sound => self.offer(id, group).await?,
-            // A ruined copy can go without the offer.
-            true => self.offer(id, group).await.unwrap_or_default(),
-            false => BTreeSet::new(),
-        };
+        let takers = if has_sound { offered? } else { offered.unwrap_or_default() };
         let mut not_taken = None;
-        // An appointment leaves the epoch as it is.
-        let is_as_it_was = |view: &ClusterView| {
-            let now = view.groups.get(&id);
-            now.is_some_and(|now| now.epoch == group.epoch && !now.has_deputy_on(self.net.me()))
-        };
+        let is_as_it_was = |view: &ClusterView| is_still_stray(view, self.net.me(), id, group);
         // A part at a time, as all of a full node's groups may be here at once.
         for slices in Vec::from_iter(0..=u8::MAX).chunks(SLICES_PER_LIST) {
             let copies = Vec::from_iter(slices.iter().flat_map(|it| self.store.entries(id, *it)));
@@ -482,25 +490,32 @@ impl Repair {
     }
 
     fn may_have_unread_last_copies(&self, view: &ClusterView) -> bool {
-        let unread =
-            self.store.unread_segments().into_iter().filter_map(|id| self.store.segment(id));
-        let keys = BTreeSet::from_iter(unread.map(|segment| segment.name.key));
-        keys.into_iter().any(|key| last_copies(view, self.net.me(), key) != LastCopies::None)
+        self.store
+            .unread_keys()
+            .into_iter()
+            .any(|key| last_copies(view, self.net.me(), key) != LastCopies::None)
     }
 
     /// Returns the members that have taken all that this node could supply.
-    async fn offer(&self, id: GroupId, group: &Group) -> Result<BTreeSet<NodeId>, RepairError> {
+    pub(crate) async fn offer(
+        &self,
+        id: GroupId,
+        group: &Group,
+    ) -> Result<BTreeSet<NodeId>, RepairError> {
         let offer = |peer| async move {
             let offer = OfferCopies { group: id, epoch: group.epoch };
             (self.net.call(peer, offer, SLOW_CALL).await == Ok(true)).then_some(peer)
         };
         let takers = join_all(self.peers_among(group.nodes()).into_iter().map(offer)).await;
         let takers = takers.into_iter().flatten().collect();
-        are_enough_holders(group, &takers).then_some(takers).ok_or(RepairError::TooFewWitnesses)
+        if are_enough_holders(group, &takers) {
+            return Ok(takers);
+        }
+        let awaited = group.nodes().find(|node| !takers.contains(node));
+        Err(awaited.map_or(RepairError::TooFewWitnesses, RepairError::OfferNotTaken))
     }
 
-    /// A copy is safe if `safe` members list their own shards. A ruined one cannot add to them,
-    /// so it is enough that `needed` witnesses have just read theirs.
+    /// A copy is safe if `safe` members list their own shards.
     async fn not_safe_elsewhere(
         &self,
         id: GroupId,
@@ -529,17 +544,8 @@ impl Repair {
                 unlisted.push(copy.chunk);
             }
         }
-        let (mut kept, mut ruined) = (BTreeSet::new(), Vec::new());
-        for chunk in unlisted {
-            if self.is_ruined(id, chunk).await {
-                ruined.push(chunk);
-            // One that is gone by now was condemned.
-            } else if self.store.entry(id, chunk).is_some() {
-                kept.insert(chunk);
-            }
-        }
-        kept.extend(self.unreadable_on_witnesses(id, group, ruined).await);
-        Ok(kept)
+        // One that is gone by now was condemned.
+        Ok(unlisted.into_iter().filter(|chunk| self.store.entry(id, *chunk).is_some()).collect())
     }
 
     pub(crate) async fn take_offer(&self, from: NodeId, id: GroupId, epoch: GroupEpoch) -> bool {

@@ -36,7 +36,7 @@ pub fn last_copies(view: &ClusterView, me: NodeId, key: SegmentKey) -> LastCopie
         LastCopies::None
     } else if is_in_doubt {
         LastCopies::Any
-    } else if tenant.is_written_off_without(me) {
+    } else if view.is_written_off_without(key.tenant, me) {
         LastCopies::WrittenOff
     } else {
         LastCopies::None
@@ -47,7 +47,8 @@ pub fn last_copies(view: &ClusterView, me: NodeId, key: SegmentKey) -> LastCopie
 /// has counted it, so it cannot bring the chunk back, and no other seat can get its own from it.
 pub fn is_remnant(view: &ClusterView, me: NodeId, key: SegmentKey, shard: ShardId) -> bool {
     shard != ShardId::WHOLE
-        && view.tenants.get(&key.tenant).is_some_and(|it| !it.is_written_off_without(me))
+        && view.tenants.contains_key(&key.tenant)
+        && !view.is_written_off_without(key.tenant, me)
 }
 
 /// Whether the chunk is written off, though a copy under `key` could still bring it back.

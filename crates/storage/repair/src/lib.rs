@@ -6,7 +6,8 @@
 //! `shares` fetches for a deputy, and `shed` drops what its member need not sweep.
 //! `mend` replaces single copies, `damage` decides about those that it
 //! cannot, and `scrub` and `unused` find damage and garbage. `unopened` checks later what was copied
-//! while its key could not be had, and `undecodable` knows what waits for a lost key.
+//! while its key could not be had, and `undecodable` knows what waits for a lost key. `unread` keeps
+//! a segment that cannot be read from holding up other nodes.
 
 #[cfg(test)]
 extern crate keyfall_replay; // Seeds the tests' randomness.
@@ -28,6 +29,7 @@ mod shares;
 mod shed;
 mod undecodable;
 mod unopened;
+mod unread;
 mod unused;
 mod wire;
 
@@ -44,11 +46,14 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::standing::AWAITS_SOURCE;
 use keyfall_proto::store::StoreError;
+use keyfall_proto::view::ClusterView;
 use keyfall_sched::Class;
 use keyfall_store::Store;
-use keyfall_types::{ChunkId, GroupId, NodeId};
+use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+
+use crate::obtain::Awaited;
 
 /// For calls that are answered from memory.
 const QUICK_CALL: Duration = Duration::from_secs(3);
@@ -74,17 +79,34 @@ enum RepairError {
     #[error("it {AWAITS_SOURCE} node {0} has segments that it cannot read yet; check its disk")]
     UnreadSegments(NodeId),
     #[error("chunk {0} {AWAITS_SOURCE} {1}")]
-    Awaited(ChunkId, obtain::Awaited),
+    Awaited(ChunkId, Awaited),
     #[error("two copies of chunk {0} differ, and its range cannot yet say which is forged")]
     Disputed(ChunkId),
     #[error("node {0} restarted while it was copied from")]
     Restarted(NodeId),
     #[error("too few members have chunk {0}, so this node keeps its copy")]
     NotTaken(ChunkId),
+    #[error("too few members have taken its copies, and it waits for node {0}")]
+    OfferNotTaken(NodeId),
     #[error("{0} copies are damaged, and no peer has supplied them")]
     Damaged(usize),
     #[error("node {0} has yet to drop the copies that its deputy has fetched")]
     NotShed(NodeId),
+}
+
+impl RepairError {
+    /// The message for an operator, who knows the awaited node by its name.
+    fn naming(&self, view: &ClusterView) -> String {
+        let text = self.to_string();
+        let (Self::UnreadSegments(id)
+        | Self::OfferNotTaken(id)
+        | Self::Awaited(_, Awaited::Member(id) | Awaited::Confirmation(id))) = self
+        else {
+            return text;
+        };
+        let Some(node) = view.nodes.get(id) else { return text };
+        text.replace(&format!("node {id}"), &node.name)
+    }
 }
 
 #[derive(Clone)]
@@ -107,6 +129,8 @@ pub struct Repair {
     groups_at_start: Arc<[GroupId]>,
     /// The groups that it has compared with all their witnesses since.
     recovered: Arc<Mutex<BTreeSet<GroupId>>>,
+    /// The tenants whose chunks a survey has found safe without this node's unread segments.
+    surveyed: Arc<Mutex<BTreeSet<TenantId>>>,
 }
 
 type TakeUnused = dyn Fn() -> Vec<(ChunkRef, Owner)> + Send + Sync;
@@ -118,7 +142,7 @@ impl Repair {
         let view = member.view();
         let kept = view.groups.iter().filter(|(_, group)| group.is_kept_on(net.me()));
         let groups_at_start = kept.map(|(id, _)| *id).collect();
-        let (fetch_size, unopened, undecodable, recovered) = Default::default();
+        let (fetch_size, unopened, undecodable, recovered, surveyed) = Default::default();
         let repair = Self {
             net,
             member,
@@ -134,6 +158,7 @@ impl Repair {
             undecodable,
             groups_at_start,
             recovered,
+            surveyed,
         };
         repair.serve();
         repair
@@ -153,6 +178,7 @@ impl Repair {
             scheduler.run(shares::Shares::new(self.clone())),
             scheduler.run(scrub::Scrub::new(self.clone())),
             self.keep_opening(),
+            self.survey_unread_segments(),
             self.walk_for_missed_destructions(),
             self.drop_unused(take_unused),
             self.drop_orphans()

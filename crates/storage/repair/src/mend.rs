@@ -7,7 +7,7 @@ use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::store::StoreError;
 use keyfall_proto::write_off::Found;
 use keyfall_sched::{Class, Next, Task};
-use keyfall_store::Admission;
+use keyfall_store::{Admission, Unmended};
 use keyfall_types::{Backoff, ChunkId, GroupId};
 use tokio::time::Instant;
 
@@ -36,14 +36,15 @@ impl Task for Mend {
         for (group, chunks) in repair.damaged_by_group() {
             ownerless.extend(repair.mend_damaged(group, chunks).await.map(|chunk| (group, chunk)));
         }
-        let mut lost = BTreeSet::new();
+        repair.let_go_of_damaged_strays().await;
+        let mut unmended = BTreeMap::new();
         for (group, chunks) in repair.damaged_by_group() {
-            lost.extend(
-                repair.lost_among(group, &chunks).await.into_iter().map(|id| (group.origin(), id)),
-            );
+            let found = repair.unmended_among(group, &chunks).await.into_iter();
+            unmended.extend(found.map(|(chunk, why)| ((group.origin(), chunk), why)));
         }
-        repair.drop_written_off(&lost).await;
-        repair.store.set_lost(lost);
+        let lost = unmended.iter().filter(|(_, why)| **why == Unmended::Lost);
+        repair.drop_written_off(&lost.map(|(copy, _)| *copy).collect()).await;
+        repair.store.set_unmended(unmended);
         repair.give_up_ownerless(ownerless, &mut self.ownerless_since).await;
         match repair.store.damaged().len() {
             0 => Ok(Next::Wait),
@@ -57,6 +58,18 @@ impl Task for Mend {
 }
 
 impl Repair {
+    /// The task of a group that is due back makes no hand-over, which would do this too.
+    async fn let_go_of_damaged_strays(&self) {
+        let view = self.member.view();
+        let due_back = &view.condition(self.net.me()).groups_due_back;
+        for id in self.damaged_by_group().into_keys().filter(|id| due_back.contains_key(id)) {
+            if let Some(group) = view.groups.get(&id).filter(|it| !it.is_held_on(self.net.me())) {
+                let takers = self.offer(id, group).await.unwrap_or_default();
+                self.drop_damaged_strays(id, group, &takers).await;
+            }
+        }
+    }
+
     /// A damaged record would keep its segment, and with it the revoked key.
     async fn drop_written_off(&self, lost: &BTreeSet<(GroupId, ChunkId)>) {
         if lost.is_empty() {

@@ -76,7 +76,7 @@ impl Repair {
         self.store.drain_writes(request.group, request.epoch).await?;
         let has_recovered = self.has_recovered(request.group);
         // The summary leaves damage out, which may be found or mended while it is taken.
-        let has_unread_segments = self.store.has_unread_segments();
+        let has_unread_segments = self.may_hide_writes();
         let mut damaged = self.damaged_in(request.group);
         let mine = self.store.summary_of_all_shards(request.group);
         damaged.extend(self.damaged_in(request.group));

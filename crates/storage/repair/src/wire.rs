@@ -47,7 +47,7 @@ pub struct CompareCopies {
 pub struct Comparison {
     /// The [slices](GroupId::slice) in which the peer has damage, or other copies.
     pub slices: Vec<u8>,
-    /// The peer may have copies that it cannot list.
+    /// The peer may have copies that it cannot list, and that their chunks need.
     pub has_unread_segments: bool,
     /// The peer's. That it has no unread segments holds only until it starts again.
     pub start: Option<Start>,

@@ -22,7 +22,9 @@ pub struct Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.shared.inventory.lock().release(self.info.name.id, Phase::Sealed);
+        let (id, mut inventory) = (self.info.name.id, self.shared.inventory.lock());
+        let phase = if inventory.is_unread(id) { Phase::Unread } else { Phase::Sealed };
+        inventory.release(id, phase);
     }
 }
 
@@ -111,6 +113,14 @@ impl Store {
     pub fn claim(&self, id: SegmentId) -> Option<Arc<Claim>> {
         let info = self.0.inventory.lock().claim(id, Phase::Sealed)?;
         Some(Arc::new(Claim { shared: self.0.clone(), info }))
+    }
+
+    /// Also takes an unread segment. Its known copies can then leave it, but none of its bytes go.
+    pub fn claim_even_if_unread(&self, id: SegmentId) -> Option<Arc<Claim>> {
+        self.claim(id).or_else(|| {
+            let info = self.0.inventory.lock().claim(id, Phase::Unread)?;
+            Some(Arc::new(Claim { shared: self.0.clone(), info }))
+        })
     }
 
     /// Starts to seal the key's open segment, so that it can be claimed.

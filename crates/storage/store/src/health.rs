@@ -3,6 +3,7 @@
 use std::io;
 
 use keyfall_disk::{Access, BLOCK_BYTES, Disk};
+use keyfall_member::SUPERBLOCK_FILE;
 use keyfall_proto::standing::Work;
 use keyfall_proto::view::Membership;
 use parking_lot::Mutex;
@@ -45,11 +46,24 @@ impl Health {
 /// A node that is passed over gets no writes, and so must find out by itself when they would work.
 fn probe(disk: &dyn Disk) -> io::Result<()> {
     let mut block = aligned_bytes(BLOCK_BYTES);
+    match write_and_read(disk, &mut block) {
+        // A lack of space is no failure, and must not hide one.
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            match disk.open(SUPERBLOCK_FILE, Access::Direct) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                file => file?.read_at(&mut block, 0).map(drop),
+            }
+        }
+        outcome => outcome,
+    }
+}
+
+fn write_and_read(disk: &dyn Disk, block: &mut [u8]) -> io::Result<()> {
     disk.remove(PROBE)?;
     let file = disk.create(PROBE, Access::Direct)?;
-    file.write_at(&block, 0)?;
+    file.write_at(block, 0)?;
     file.sync()?;
-    file.read_at(&mut block, 0)?;
+    file.read_at(block, 0)?;
     disk.remove(PROBE)
 }
 

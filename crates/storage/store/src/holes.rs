@@ -42,7 +42,9 @@ impl Claim {
 impl Shared {
     fn punch_holes(&self, name: SegmentName) -> io::Result<()> {
         let info = self.inventory.lock().segment(name.id);
-        if info.is_none_or(|info| info.dead_bytes() <= info.hole_bytes) {
+        // What seems dead in an unread segment may be a chunk's last copy.
+        let is_unread = self.inventory.lock().is_unread(name.id);
+        if is_unread || info.is_none_or(|info| info.dead_bytes() <= info.hole_bytes) {
             return Ok(());
         }
         let direct = self.disk.open(&name.file_name(), Access::Direct)?;

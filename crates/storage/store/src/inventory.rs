@@ -9,7 +9,7 @@ use std::ops::{AddAssign, SubAssign};
 
 use keyfall_disk::BLOCK_BYTES;
 use keyfall_proto::view::Code;
-use keyfall_types::{ChunkId, GroupId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -124,12 +124,21 @@ impl Totals {
     }
 }
 
+/// Why the other witnesses cannot replace a damaged copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unmended {
+    /// All have answered, and too few have a sound one.
+    Lost,
+    /// This one does not answer, and may have what the others lack.
+    Awaits(NodeId),
+}
+
 #[derive(Default)]
 pub struct Inventory {
     index: Index,
     segments: BTreeMap<SegmentId, Segment>,
     by_tenant: BTreeSet<(TenantId, SegmentId)>,
-    /// Unread, or claimed to be read again.
+    /// Unread, or claimed to be read again or to have its known copies rewritten.
     unread: BTreeSet<SegmentId>,
     /// No file, and no drop on disk, has this id or a later one.
     next_id: u64,
@@ -141,8 +150,7 @@ pub struct Inventory {
     /// Saved with the drops that the rewrites made.
     pub totals: Totals,
     unsaved_totals: BTreeSet<SegmentKey>,
-    /// The damaged copies of which every other witness has said that it has no sound one.
-    pub lost: BTreeSet<(GroupId, ChunkId)>,
+    pub unmended: BTreeMap<(GroupId, ChunkId), Unmended>,
     /// How often repair has judged that since this start.
     pub judgements: u64,
     /// How many records have become readable since this start, in unread segments or after damage.
@@ -241,9 +249,15 @@ impl Inventory {
         }
     }
 
+    /// Also while it is claimed.
+    pub fn is_unread(&self, id: SegmentId) -> bool {
+        self.unread.contains(&id)
+    }
+
     /// Once true it stays so, as only a segment's owner adds copies to it.
     pub fn may_unlink(&self, id: SegmentId) -> bool {
         self.segment(id).is_some_and(|info| info.phase == Phase::Claimed && info.live_copies == 0)
+            && !self.is_unread(id)
     }
 
     /// The file is gone.

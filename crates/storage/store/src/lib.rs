@@ -48,7 +48,7 @@ pub use data_keys::PlacedKey;
 pub use door::Admission;
 pub use format::{Hiding, Place, SegmentId, SegmentKey, SegmentName};
 pub use inspect::{Holding, all_records, inspect, segments_dir};
-pub use inventory::{Amount, Phase, SegmentInfo};
+pub use inventory::{Amount, Phase, SegmentInfo, Unmended};
 pub use output::{Output, Rewritten};
 pub use read::Reader;
 pub use space::{MAX_SEGMENT_COPIES, Reservation};

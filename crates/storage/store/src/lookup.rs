@@ -1,6 +1,6 @@
 //! What the store can answer from memory.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::{ClusterView, ShardId};
@@ -8,7 +8,7 @@ use keyfall_types::{ChunkId, GroupId};
 
 use crate::format::footer::Entry;
 use crate::format::{SegmentId, SegmentKey};
-use crate::inventory::Amount;
+use crate::inventory::{Amount, Unmended};
 use crate::store::{Shared, Store};
 
 impl Shared {
@@ -115,19 +115,24 @@ impl Store {
         self.0.damaged(segment..=segment)
     }
 
-    /// Whether repair has found that no other witness has a sound copy either.
-    pub fn is_lost(&self, group: GroupId, chunk: ChunkId) -> bool {
-        self.0.inventory.lock().lost.contains(&(group.origin(), chunk))
+    /// `None` if the other witnesses could replace the damaged copy, or repair has yet to ask them.
+    pub fn why_unmended(&self, group: GroupId, chunk: ChunkId) -> Option<Unmended> {
+        self.0.inventory.lock().unmended.get(&(group.origin(), chunk)).copied()
     }
 
-    pub fn set_lost(&self, copies: BTreeSet<(GroupId, ChunkId)>) {
-        let copies = copies.into_iter().map(|(group, chunk)| (group.origin(), chunk)).collect();
+    pub fn is_lost(&self, group: GroupId, chunk: ChunkId) -> bool {
+        self.why_unmended(group, chunk) == Some(Unmended::Lost)
+    }
+
+    pub fn set_unmended(&self, copies: BTreeMap<(GroupId, ChunkId), Unmended>) {
+        let by_origin = |((group, chunk), why): ((GroupId, _), _)| ((group.origin(), chunk), why);
+        let copies = copies.into_iter().map(by_origin).collect();
         let mut inventory = self.0.inventory.lock();
-        inventory.lost = copies;
+        inventory.unmended = copies;
         inventory.judgements += 1;
     }
 
-    /// How often `set_lost` was called since this start, which tells how old its word is.
+    /// How often `set_unmended` was called since this start, which tells how old its word is.
     pub fn judgements(&self) -> u64 {
         self.0.inventory.lock().judgements
     }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
 use crate::format::footer::Entry;
-use crate::format::{Place, SegmentId, SegmentName, scan};
+use crate::format::{Place, SegmentId, SegmentKey, SegmentName, scan};
 use crate::index::Damage;
 use crate::inventory::Phase;
 use crate::load::{Loaded, load_segment};
@@ -35,6 +35,12 @@ impl Store {
 
     pub fn unread_segments(&self) -> Vec<SegmentId> {
         self.0.inventory.lock().unread().collect()
+    }
+
+    /// The keys that the unread segments are under.
+    pub fn unread_keys(&self) -> BTreeSet<SegmentKey> {
+        let inventory = self.0.inventory.lock();
+        inventory.unread().filter_map(|id| Some(inventory.segment(id)?.name.key)).collect()
     }
 
     /// Grows with each record that becomes readable: its segment was unread, or it was damaged.

@@ -20,7 +20,7 @@ use super::replica::Renewals;
 use super::restore::Staged;
 use super::service::Service;
 use crate::planner::{self, Ages, Stalls};
-use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State, SurveyPurpose};
+use crate::state::{CLUSTER_ACTOR, Command, KeyOrder, State};
 
 const TICK: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
@@ -29,8 +29,6 @@ const MAX_ACTIONS_PER_CALL: usize = 4096;
 const ACTION_BYTES_PER_CALL: usize = 1 << 20;
 /// After this long, a certificate names even a live key node as outstanding.
 const ERASURE_WAIT: Duration = Duration::from_secs(30);
-/// A dry run's count that is this old has lost its caller.
-const COUNT_LIFETIME: Duration = Duration::from_mins(2);
 
 async fn repeat<F: Future<Output = ControlResult<()>>>(name: &str, chore: impl Fn() -> F) {
     loop {
@@ -201,12 +199,8 @@ impl Service {
         if !to_advance.is_empty() {
             self.commit(Command::Advance(to_advance)).await?;
         }
-        for (id, survey) in state.surveys.iter() {
-            if let SurveyPurpose::Count { started_at } = survey.purpose
-                && now.since(started_at) > COUNT_LIFETIME
-            {
-                self.commit(Command::EndCount(*id)).await?;
-            }
+        for survey in state.surveys.unwanted(&state.view, &state.clock, now) {
+            self.commit(Command::EndCount(survey)).await?;
         }
         // Each rotation keeps a file for good, and the voters' reserve is for revocations.
         if self.voters_use_their_reserve() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_net::Peer;
 use keyfall_proto::control::{
     CatalogsErased, ControlError, ControlResult, DiskErased, FindHolders, FindRanges, GroupFilled,
-    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
+    IsAllRewritten, IsAllSafe, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
 };
 use keyfall_proto::keys::FindFingerprints;
 use keyfall_proto::view::{ClusterView, Group};
@@ -14,7 +14,7 @@ use keyfall_types::GroupId;
 use tokio::time::sleep_until;
 
 use super::service::Service;
-use crate::state::Command;
+use crate::state::{Command, Step};
 
 const MAX_RANGES_PER_REPLY: usize = 4096;
 const MANY_MOVES: usize = 8;
@@ -48,6 +48,7 @@ impl Service {
 
     pub fn serve_nodes(self: &Arc<Self>) {
         self.handle_relayed(Self::is_all_rewritten);
+        self.handle_relayed(Self::is_all_safe);
         self.handle_relayed(Self::end_fill);
         self.handle_relayed(|service, peer, DiskErased { incarnation }| async move {
             service.commit(Command::DiskErased(peer.node, incarnation)).await
@@ -98,6 +99,18 @@ impl Service {
         });
     }
 
+    async fn is_all_safe(self: Arc<Self>, peer: Peer, asked: IsAllSafe) -> ControlResult<bool> {
+        let (state, IsAllSafe(tenant)) = (self.read().await?, asked);
+        if state.surveys.lacks_unread(&state.view, peer.node, tenant) {
+            self.commit(Command::Plan(vec![Step::SurveyUnread((peer.node, tenant))])).await?;
+        }
+        let survey = state.surveys.unread(&state.view, peer.node, tenant);
+        let Some(passed) = survey.filter(|id| state.surveys[id].has_passed()) else {
+            return Ok(false);
+        };
+        self.commit(Command::EndCount(passed)).await.map(|()| true)
+    }
+
     async fn is_all_rewritten(
         self: Arc<Self>,
         _: Peer,
@@ -108,7 +121,9 @@ impl Service {
         let is_sweeping = |node| {
             let load = self.loads.lock().get(&node).cloned();
             let mut sweeps = load.iter().flat_map(|load| &load.sweeps);
-            sweeps.any(|(id, it)| *id == tenant && it.copies_left > 0 && it.trouble.is_none())
+            sweeps.any(|(id, it)| {
+                *id == tenant && it.copies_left > 0 && it.trouble.is_none() && it.awaited.is_none()
+            })
         };
         if state.jobs.needs_early_survey(tenant, asked.after)
             && !state.jobs.unreported(&state.view, &state.jobs[&tenant]).any(is_sweeping)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyfall_net::{Peer, Request, requests};
 use keyfall_proto::control::{
     CatalogsErased, ControlError, ControlResult, DiskErased, FindHolders, GroupFilled,
-    IsAllRewritten, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
+    IsAllRewritten, IsAllSafe, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
 };
 use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{PinHost, Register, Registered, StopCleanly};
@@ -35,6 +35,7 @@ requests! {
     Relayed<ReportSurveys> => ControlResult<()>, "control.relayed-surveys", Foreground, [Key];
     Relayed<FindFingerprints> => ControlResult<Vec<Option<Fingerprint>>>, "control.relayed-fingerprints", Foreground, [Key];
     Relayed<IsAllRewritten> => ControlResult<bool>, "control.relayed-is-all-rewritten", Foreground, [Key];
+    Relayed<IsAllSafe> => ControlResult<bool>, "control.relayed-is-all-safe", Foreground, [Key];
     Relayed<RecordLockRelease> => ControlResult<()>, "control.relayed-lock-release", Foreground, [Key];
     Relayed<RecordLifecycleChange> => ControlResult<()>, "control.relayed-lifecycle", Foreground, [Key];
     Relayed<RecordLockChange> => ControlResult<()>, "control.relayed-lock-change", Foreground, [Key];

@@ -35,7 +35,7 @@ pub use outages::Outages;
 pub use ranges::place_range;
 pub use space::without_room;
 pub use stalls::Stalls;
-pub use takers::{Hindrance, takers};
+pub use takers::{Hindrance, groups_without_taker, takers};
 pub use zones::{
     Shortage, crowds_zones_without, default_code, has_zones_for_a_range, most_in_a_zone, shortage,
     voters_wanted, zones_too_small_for_five,
@@ -61,6 +61,7 @@ pub fn plan(state: &State, ages: &impl Ages, loads: &Loads) -> Vec<Step> {
     let outages = Outages::of(state, ages);
     let mut steps = aborts(state, &outages, ages);
     steps.extend(evictions(state, &outages));
+    steps.extend(readmissions(state, &outages, loads));
     steps.extend(retired::replacements(state));
     steps.extend(coded_groups(state));
     steps.extend(splits::splits(state));
@@ -117,4 +118,12 @@ fn evictions(state: &State, outages: &Outages) -> Vec<Step> {
     let overdue = outages.overdue().into_iter().filter(|_| !outages.is_widespread());
     let overdue = overdue.filter(|id| state.is_safe(Without::Member(*id)));
     overdue.chain(outages.stuck_drains()).map(Step::EvictSilent).collect()
+}
+
+/// An evicted node erases a group only once that is safe, which may take a seat that only it could fill.
+fn readmissions(state: &State, outages: &Outages, loads: &Loads) -> Vec<Step> {
+    let nodes = state.view.nodes.keys().copied();
+    let kept_out = nodes.filter(|id| state.members.is_kept_out_by_copies(&state.view, *id));
+    let is_needed = |_: &NodeId| groups_without_taker(state, outages, loads).next().is_some();
+    kept_out.filter(is_needed).map(Step::Readmit).collect()
 }

@@ -3,7 +3,7 @@
 use keyfall_proto::view::{Deputy, Group, Move};
 use keyfall_types::NodeId;
 
-use super::can_fill;
+use super::{Loads, Outages, can_fill, without_room};
 use crate::state::State;
 
 /// What keeps a disk from a seat. A later one lasts longer, and hides the earlier ones.
@@ -64,6 +64,25 @@ pub fn takers<'a>(
 ) -> impl Iterator<Item = NodeId> + use<'a> {
     let staying = state.view.staying_disks().map(|(id, _)| id);
     staying.filter(move |&to| hindrance(state, group, Move { from, to }) <= borne)
+}
+
+/// The groups with a lost member that does not work, and whose seat no disk can take.
+pub fn groups_without_taker<'a>(
+    state: &'a State,
+    outages: &Outages,
+    loads: &Loads,
+) -> impl Iterator<Item = &'a Group> + use<'a> {
+    let mut lost = outages.lost();
+    // A barred node that works still has its copy.
+    lost.retain(|node| !state.view.is_fit(*node));
+    let without_room =
+        if lost.is_empty() { Default::default() } else { without_room(state, loads) };
+    state.view.groups.values().filter(move |group| {
+        let mut seats = group.nodes().filter(|node| lost.contains(node)).peekable();
+        let takers = |from| takers(state, group, from, Hindrance::SpareDeputy);
+        let can_take = |to| can_fill(state, to) && !without_room.contains(&to);
+        seats.peek().is_some() && group.moving.is_none() && !seats.flat_map(takers).any(can_take)
+    })
 }
 
 /// Whether the deputy must make way for a seat of `lost`. Its member may never end a comparison

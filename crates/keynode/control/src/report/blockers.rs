@@ -114,8 +114,8 @@ impl Reporter {
             && !self.state.members.has_emptied_disk(&self.state.view, &self.state.recovery, node)
         {
             let advice = "It is handing over its last copies, and erasing its files.";
-            blockers
-                .push(self.trouble(node).unwrap_or_else(|| self.on_node(node, "erasing", advice)));
+            let failure = self.trouble(node).or_else(|| self.hand_over_failure(node));
+            blockers.push(failure.unwrap_or_else(|| self.on_node(node, "erasing", advice)));
         }
         blockers
     }
@@ -299,6 +299,16 @@ impl Reporter {
         let stuck =
             progress.stuck.into_iter().map(|chunk| LackingChunk { good_copies: 0, ..chunk });
         let mut blockers: Vec<_> = stuck.map(|chunk| self.lacking(&chunk, None)).collect();
+        let awaited = progress.awaited.filter(|id| self.state.members.contains_key(id));
+        blockers.extend(awaited.map(|member| {
+            let advice = format!(
+                "{} has a damaged copy, and waits for this node to replace it or show that it is lost. \
+                 Start it, or check its links. If it is gone for good, {}.",
+                self.name(node),
+                self.way_without_dead(member)
+            );
+            self.on_node(member, "member-awaited", advice)
+        }));
         let of_sweep = progress.trouble.map(|trouble| {
             let trouble = self.quote_node(&trouble, "An operator of the cluster can see the error");
             if progress.lacks_keys {

@@ -10,7 +10,7 @@ use keyfall_types::{GroupId, NodeId, TenantId};
 
 use super::Reporter;
 use super::blockers::passes_unaided;
-use crate::planner::{self, Ages, Hindrance, Outages};
+use crate::planner::{self, Ages, Outages};
 use crate::state::{Gap, Stage, SurveyPurpose};
 
 /// Of each kind. `node list` and a tenant's status have the rest.
@@ -45,6 +45,7 @@ impl Reporter {
         problems.extend(self.waiting_refills());
         problems.extend(self.chunks_left_behind());
         problems.extend(self.waiting_evictions(&outages));
+        problems.extend(self.waiting_erasures());
         problems.extend(self.waiting_jobs());
         problems.extend(self.cut_links());
         problems.extend(self.shared_zones());
@@ -94,19 +95,7 @@ impl Reporter {
 
     /// Of the groups that lack a member for good.
     fn groups_without_target(&self, outages: &Outages) -> Option<Blocker> {
-        let (state, lost) = (&self.state, outages.lost());
-        let without_room = planner::without_room(state, &self.loads);
-        let stuck = state.view.groups.values().filter(|group| {
-            // A barred node that works still has its copy.
-            let is_lost = |node: &NodeId| lost.contains(node) && !state.view.is_fit(*node);
-            let seats = Vec::from_iter(group.nodes().filter(is_lost));
-            let takers =
-                |from: &NodeId| planner::takers(state, group, *from, Hindrance::SpareDeputy);
-            let can_take = |to| planner::can_fill(state, to) && !without_room.contains(&to);
-            !seats.is_empty()
-                && group.moving.is_none()
-                && !seats.iter().flat_map(takers).any(can_take)
-        });
+        let stuck = planner::groups_without_taker(&self.state, outages, &self.loads);
         let count = Some(stuck.count()).filter(|count| *count > 0)?;
         let advice = format!(
             "{count} group(s) lack a copy, and no other node is up and has space for it. Start or \
@@ -163,6 +152,14 @@ impl Reporter {
         waits.into_iter().take(MOST_LISTED).map(describe).collect()
     }
 
+    fn waiting_erasures(&self) -> Vec<Blocker> {
+        let view = &self.state.view;
+        let evicted = view.nodes.keys().filter(|id| view.is_evicted(**id));
+        let causes = evicted.filter_map(|id| self.hand_over_failure(*id)).take(MOST_LISTED);
+        let what = "This evicted node cannot erase its disk yet";
+        causes.map(|cause| waiting("eviction-waits", what, cause)).collect()
+    }
+
     /// A node holds up all jobs alike, so it is named once. Other causes are a tenant's own.
     fn waiting_jobs(&self) -> Vec<Blocker> {
         let (state, view) = (&self.state, &self.state.view);
@@ -192,7 +189,7 @@ impl Reporter {
     fn jobs_in_trouble(&self) -> BTreeSet<TenantId> {
         let (state, view) = (&self.state, &self.state.view);
         let sweeps = self.live_loads().flat_map(|load| &load.sweeps);
-        let stuck = sweeps.filter(|(_, sweep)| sweep.trouble.is_some() || !sweep.stuck.is_empty());
+        let stuck = sweeps.filter(|(_, sweep)| sweep.is_held_up());
         let stuck: BTreeSet<_> = stuck.map(|(tenant, _)| *tenant).collect();
         let sick = state.view.storage_members().filter(|(id, _)| view.condition(*id).sick);
         let sick: BTreeMap<_, _> = sick.map(|(id, node)| (id, node.incarnation)).collect();

@@ -62,6 +62,16 @@ impl Reporter {
         Some(self.on_node(node, "fill-failing", advice))
     }
 
+    pub(super) fn hand_over_failure(&self, node: NodeId) -> Option<Blocker> {
+        let cause = self.state.members[&node].standing.as_ref()?.hand_over_failure.as_ref()?;
+        let cause = self.quote_node(cause, "its log says why");
+        let advice = format!(
+            "It cannot hand its last copies over: {cause}. Start or mend the nodes that \
+             `keyfall node list` names; the cluster goes on trying."
+        );
+        Some(self.on_node(node, "hand-over-failing", advice))
+    }
+
     /// For the groups that `node` is filling or giving up.
     pub(super) fn group_waits(&self, node: NodeId) -> Vec<Blocker> {
         let (mut fillers, mut sources) = (BTreeSet::new(), BTreeSet::new());

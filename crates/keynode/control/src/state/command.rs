@@ -300,6 +300,12 @@ pub enum Step {
     /// Begins the job's survey with deputies in place of these disks, which need not have reported.
     #[serde(with = "keyfall_types::only_v7")]
     SurveyWithout((TenantId, Excuses)),
+    /// Makes an evicted node a member again, with the copies that it could not hand over.
+    #[serde(with = "keyfall_types::only_v8")]
+    Readmit(NodeId),
+    /// Starts a survey of the tenant for the node's present start, unless one is running.
+    #[serde(with = "keyfall_types::only_v8")]
+    SurveyUnread((NodeId, TenantId)),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -63,7 +63,7 @@ impl State {
                     let job = &self.jobs[&tenant];
                     job.stage == Stage::Sweeping && job.early_survey.is_some_and(|it| it.0 == *id)
                 }
-                SurveyPurpose::Count { .. } => true,
+                SurveyPurpose::Count { .. } | SurveyPurpose::Unread(_) => true,
             };
             assert!(is_awaited, "survey {id}");
         }

@@ -11,7 +11,9 @@ use keyfall_proto::catalog::{Position, Span};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::ListPart;
 use keyfall_proto::view::{ClusterView, Code, Survey};
-use keyfall_types::{ChunkId, FormatVersion, GroupId, NodeId, SurveyId, TenantId, Timestamp};
+use keyfall_types::{
+    ChunkId, FormatVersion, GroupId, NodeId, Start, SurveyId, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Clock;
@@ -19,6 +21,11 @@ use super::context::Context;
 use super::stored::Stored;
 
 const MAX_LACKING_PER_RANGE: usize = 16;
+/// A dry run's count that is this old has lost its caller.
+const COUNT_LIFETIME: Duration = Duration::from_mins(2);
+/// No range takes this long for its part of a survey.
+const LONGEST_SCAN: Duration = Duration::from_hours(1);
+const RESULT_KEPT_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Surveys {
@@ -74,6 +81,10 @@ pub enum SurveyPurpose {
     /// See [`JobRecord::early_survey`].
     #[serde(with = "keyfall_types::only_v4")]
     Early(TenantId),
+    /// Shows that no chunk of the tenant needs what this start of the node could not read. It stays
+    /// until the node has heard so.
+    #[serde(with = "keyfall_types::only_v8")]
+    Unread((NodeId, Start, TenantId)),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,9 +249,43 @@ impl Surveys {
 
     pub(super) fn end_count(&mut self, view: &mut ClusterView, id: SurveyId) {
         let purpose = self.running.get(&id).map(|record| record.purpose);
-        if let Some(SurveyPurpose::Count { .. }) = purpose {
+        if let Some(SurveyPurpose::Count { .. } | SurveyPurpose::Unread(_)) = purpose {
             self.end_survey(view, id);
         }
+    }
+
+    pub fn unread(&self, view: &ClusterView, node: NodeId, tenant: TenantId) -> Option<SurveyId> {
+        let purpose = SurveyPurpose::Unread((node, view.nodes.get(&node)?.start, tenant));
+        self.running.iter().find(|(_, record)| record.purpose == purpose).map(|(id, _)| *id)
+    }
+
+    pub fn lacks_unread(&self, view: &ClusterView, node: NodeId, tenant: TenantId) -> bool {
+        view.format >= FormatVersion::V8
+            && view.nodes.contains_key(&node)
+            && self.unread(view, node, tenant).is_none()
+    }
+
+    pub(super) fn survey_unread(&mut self, cx: &mut Context, node: NodeId, tenant: TenantId) {
+        if self.lacks_unread(cx.view, node, tenant) {
+            let purpose = SurveyPurpose::Unread((node, cx.view.nodes[&node].start, tenant));
+            let survey = Survey::new(Span::of_tenant(tenant), Code::Copies.safe() as u8, true);
+            self.start_survey(cx, purpose, survey);
+        }
+    }
+
+    /// The surveys whose callers no longer ask. One that still does gets a new one.
+    pub fn unwanted(&self, view: &ClusterView, clock: &Clock, now: Timestamp) -> Vec<SurveyId> {
+        let is_unwanted = |record: &SurveyRecord| match record.purpose {
+            SurveyPurpose::Count { started_at } => now.since(started_at) > COUNT_LIFETIME,
+            SurveyPurpose::Unread((node, start, _)) => {
+                let patience = if record.has_passed() { RESULT_KEPT_FOR } else { LONGEST_SCAN };
+                !view.is_present_start(node, start)
+                    || view.groups_kept_on(node).next().is_none()
+                    || clock.uptime().saturating_sub(record.advanced_at) > patience
+            }
+            _ => false,
+        };
+        self.running.iter().filter(|(_, record)| is_unwanted(record)).map(|(id, _)| *id).collect()
     }
 
     /// Returns the finding's survey, if that has passed.

@@ -19,6 +19,7 @@ impl World<'_> {
         let (&id, group) = view.groups.iter().choose(&mut self.rng)?;
         let step = match self.rng.random_range(0..40) {
             0 => Step::ReleaseDeputy((id, group.epoch, group.deputies.first()?.member)),
+            1 if view.is_evicted(to) => Step::Readmit(to),
             1..20 => {
                 let is_slow = self.chance(0.03);
                 let lacks_one =

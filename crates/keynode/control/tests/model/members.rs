@@ -123,6 +123,9 @@ impl World<'_> {
             return self.renew_gateway(id);
         }
         let groups_uncompared = self.count_uncompared(id)?;
+        let keeps_copies =
+            self.view_of(id)?.is_evicted(id) && !self.nodes[&id].disk.copies.is_empty();
+        let hand_over_failure = keeps_copies.then(String::new);
         let Node { process: Some(process), disk, .. } = self.nodes.get_mut(&id)? else {
             return None;
         };
@@ -131,7 +134,8 @@ impl World<'_> {
         let mark = disk.mark.as_mut()?;
         mark.counter = mark.counter.next();
         let keys = (id.0 < 10).then(|| process.keys.clone());
-        let standing = Some(Standing { groups_uncompared, ..Standing::default() });
+        let standing =
+            Some(Standing { groups_uncompared, hand_over_failure, ..Standing::default() });
         let renewal = Renewal {
             start: process.start,
             counter: mark.counter,

@@ -1,5 +1,5 @@
 //! After a run's faults, a zone or two nodes go down, and the real planner takes over. One may
-//! return at any moment. No more nodes join than the groups need.
+//! return at any moment, even after its eviction. No more nodes join than the groups need.
 
 use std::time::Duration;
 
@@ -109,12 +109,28 @@ impl World<'_> {
         reporter.cluster_status().problems.iter().any(|problem| is_of_a_wait(&problem.kind))
     }
 
+    fn first_member(&self) -> NodeId {
+        self.state.view.groups.get_min().unwrap().1.members[0].node
+    }
+
+    fn lose_a_node_until_it_is_evicted(&mut self) -> NodeId {
+        let id = self.first_member();
+        for _ in 0..ROUNDS {
+            if !self.state.view.is_evicted(id) {
+                self.work_without(&[id].into());
+            }
+        }
+        id
+    }
+
     /// Returns whether a job was open, and has ended.
     fn outlast_an_outage(&mut self) -> bool {
         (self.laggard, self.frozen) = (None, None);
-        let victim = self.state.view.groups.get_min().unwrap().1.members[0].node;
-        let mut dead = self.outage_around(victim);
+        let evicted = self.chance(0.3).then(|| self.lose_a_node_until_it_is_evicted());
+        let mut dead = self.outage_around(self.first_member());
         let returning = dead.iter().copied().choose(&mut self.rng).filter(|_| self.chance(0.6));
+        let returning = evicted.or(returning);
+        dead.extend(evicted);
         let return_round = self.rng.random_range(1..12);
         // One run in five stays a node short.
         let wanted = self.code.seats() - usize::from(self.chance(0.2));
@@ -157,8 +173,9 @@ impl World<'_> {
         }
         note!(self, "dead {dead:?}: {:?}", self.state.destruction_gaps(T));
         note!(self, "{:?}", Vec::from_iter(self.state.view.degraded_groups()));
-        let members = self.state.view.staying_storage().filter(|(id, _)| !dead.contains(id));
-        if members.count() < self.code.seats() || Outages::of(&self.state, &LongAgo).is_widespread()
+        // An evicted node that runs counts too, since it can rejoin.
+        let running = self.storage().into_iter().filter(|id| !dead.contains(id));
+        if running.count() < self.code.seats() || Outages::of(&self.state, &LongAgo).is_widespread()
         {
             if !self.has_a_problem_in_status() {
                 self.fail("repair or the job waits, and the status does not say so");
@@ -187,7 +204,8 @@ fn so_does_every_job_on_four_plus_two() {
 
 fn outlast_outages(code: Code, runs: u64) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
-    let seeds = number("SEED").map_or(0..number("RUNS").unwrap_or(runs), |seed| seed..seed + 1);
+    let (first, runs) = (number("FIRST").unwrap_or(0), number("RUNS").unwrap_or(runs));
+    let seeds = number("SEED").map_or(first..first + runs, |seed| seed..seed + 1);
     let (mut broken, mut jobs_ended) = (BTreeMap::<_, Vec<_>>::new(), 0);
     for seed in seeds.clone() {
         let mut world = run(seed, code, "", number("SEED").is_some());

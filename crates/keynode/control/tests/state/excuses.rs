@@ -8,7 +8,7 @@ use keyfall_proto::control::{GroupFilled, ShareReport};
 use keyfall_proto::operator::{Blocker, Destruction, NodeChange};
 use keyfall_proto::standing::Standing;
 use keyfall_proto::view::Membership::{Leaving, Member};
-use keyfall_proto::view::{Code, Deputy, Excuse, Group, KeyState};
+use keyfall_proto::view::{Code, Deputy, Excuse, Group, KeyState, Move};
 use keyfall_types::{FormatVersion, GroupId, NodeId};
 
 use crate::coding::coded;
@@ -418,4 +418,75 @@ fn a_node_that_dies_in_a_drain_holds_up_a_job_only_for_as_long_as_a_restart_take
 fn format_6_has_no_deputies() {
     let world = awaiting_shares(World::in_format(9, 3, FormatVersion::V6));
     assert_eq!((deputies(&world), stage(&world)), (Vec::new(), Stage::Sweeping));
+}
+
+fn fill_in_doubt(world: &mut World, group: GroupId, node: NodeId) {
+    let view = &world.state.view;
+    let (epoch, incarnation) = (view.groups[&group].epoch, view.nodes[&node].incarnation);
+    let filled = GroupFilled { group, epoch, incarnation, in_doubt: true };
+    world.apply(Command::GroupFilled(node, filled)).unwrap();
+}
+
+#[test]
+fn a_fill_in_doubt_voids_only_the_proofs_that_may_have_counted_the_member_that_it_replaces() {
+    let mut world = surveying();
+    let (survey, groups) = (stage(&world), world.state.view.groups.clone());
+    let (id, step) = groups.iter().find_map(|(id, it)| Some((*id, it.moving?))).unwrap();
+    fill_in_doubt(&mut world, id, step.to);
+    assert_eq!(stage(&world), survey, "it counted the deputy, which now has the seat");
+
+    let (&id, group) = groups.iter().find(|(_, it)| !it.has_member(NodeId(DEAD))).unwrap();
+    let to = world.live_storage().into_iter().map(NodeId).find(|it| !group.has_member(*it));
+    let step = Move { from: group.members[0].node, to: to.unwrap() };
+    world.apply(Command::Plan(vec![Step::StartMove(id, group.epoch, step)])).unwrap();
+    fill_in_doubt(&mut world, id, step.to);
+    assert_eq!(stage(&world), Stage::Sweeping);
+}
+
+/// It missed a destruction while it was evicted, and now cannot hand its shards over.
+fn with_an_evicted_node_that_runs() -> World {
+    let mut world = coded(Code::FourPlusTwo, 7, 7);
+    world.kill(12);
+    world.pass(Duration::from_mins(10));
+    world.finish_departures();
+    world.reprotect();
+    world.prove();
+    assert_eq!(outstanding(&mut world)[0].0, "node-12");
+    world.start(12);
+    world.stand(12, Standing { hand_over_failure: Some("it waits".into()), ..Standing::default() });
+    world
+}
+
+fn lose_the_sixth_member(world: &mut World) {
+    world.kill(DEAD);
+    world.pass(Duration::from_mins(10));
+    settle_plans(world);
+}
+
+#[test]
+fn rule_4_a_node_that_rejoins_with_its_copies_starts_again_and_walks_before_its_disk_counts_as_erased()
+ {
+    let mut world = with_an_evicted_node_that_runs();
+    settle_plans(&mut world);
+    assert!(world.state.view.is_evicted(NodeId(12)), "no seat needs it");
+    lose_the_sixth_member(&mut world);
+    assert_eq!(world.membership(12), Member);
+    assert!(!world.renew(12, Vec::new(), None), "only a start removes the destroyed copies");
+
+    world.start(12);
+    assert_eq!(world.state.evidence.addenda_of(1), []);
+    let no_destroyed_keys_at = Some(world.state.view.revision);
+    world.stand(12, Standing { no_destroyed_keys_at, ..Standing::default() });
+    assert_eq!(world.state.evidence.addenda_of(1).len(), 1);
+    world.finish_departures();
+    assert!(world.state.view.is_evicted(NodeId(DEAD)));
+}
+
+#[test]
+fn a_node_that_an_operator_has_sent_away_does_not_rejoin_with_its_copies() {
+    let mut world = with_an_evicted_node_that_runs();
+    world.change_node(12, NodeChange::Evict).unwrap();
+    lose_the_sixth_member(&mut world);
+    world.apply(Command::Plan(vec![Step::Readmit(NodeId(12))])).unwrap();
+    assert!(world.state.view.is_evicted(NodeId(12)));
 }

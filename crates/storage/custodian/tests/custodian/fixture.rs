@@ -95,7 +95,7 @@ impl Peers {
     async fn keep_mending(self: Arc<Self>) {
         loop {
             sleep(Duration::from_secs(1)).await;
-            let mut lost = BTreeSet::new();
+            let mut lost = BTreeMap::new();
             for (group, chunk) in self.store.damaged() {
                 let copy = self.copies.lock().get(&chunk).cloned();
                 if let Some(copy) = copy {
@@ -103,10 +103,10 @@ impl Peers {
                 } else if self.condemned.lock().contains(&chunk) {
                     self.store.drop_copies(&[(group, chunk)]).await;
                 } else {
-                    lost.insert((group, chunk));
+                    lost.insert((group, chunk), keyfall_store::Unmended::Lost);
                 }
             }
-            self.store.set_lost(lost);
+            self.store.set_unmended(lost);
         }
     }
 }

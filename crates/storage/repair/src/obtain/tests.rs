@@ -338,9 +338,8 @@ async fn rule_3_a_damaged_shard_is_replaced_and_is_lost_only_with_too_few_others
         for left in (0..5).rev() {
             rig.lose(left, &shards[0]).await;
             let is_lost = (left as usize) < code.needed();
-            assert_eq!(repair.lost_among(rig.id, &[chunk]).await.len(), usize::from(is_lost));
-            let unreadable = repair.unreadable_on_witnesses(rig.id, rig.group(), vec![chunk]).await;
-            assert_eq!(unreadable.len(), usize::from(is_lost), "{code} {left}");
+            let lost = Vec::from_iter(is_lost.then_some((chunk, keyfall_store::Unmended::Lost)));
+            assert_eq!(repair.unmended_among(rig.id, &[chunk]).await, lost, "{code} {left}");
         }
     }
 }
@@ -514,7 +513,8 @@ async fn what_is_left_of_a_written_off_chunk_moves_to_its_seat_and_holds_up_no_d
         rig.lose(SPARE, &shards[0]).await;
         let unsearched = Vec::from_iter((!was_searched).then_some((node(0), Unsearched::Evicted)));
         let chunks = [shards[0].header.chunk.id].into();
-        let order = WrittenOff { chunks, ordered: Default::default(), unsearched };
+        let order =
+            WrittenOff { chunks, ordered: Default::default(), unsearched, searched: [].into() };
         rig.change_view(|view| {
             Arc::make_mut(&mut view.tenants[&TENANT]).written_off.push(order);
             if is_evicted {

@@ -394,18 +394,25 @@ async fn a_segment_that_an_io_error_leaves_unread_still_gives_its_other_copies()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "open bug: io-error-hides-a-segments-copies"]
-async fn a_segment_with_no_footer_does_not_stay_unread_for_one_io_error() {
+async fn a_claim_on_an_unread_segment_frees_none_of_its_bytes() {
     let node = Node::new().await;
-    let records = node.fill(8, 20_000).await;
-    let file_name = node.store.segment_infos()[0].name.file_name();
-    node.disk.spoil_block_with(&file_name, 0, rustix::io::Errno::IO);
+    node.fill(8, 20_000).await;
+    let name = node.store.segment_infos()[0].name;
+    node.disk.spoil_block_with(&name.file_name(), 0, rustix::io::Errno::IO);
     let node = Node::start(node.disk.crash(), view(1)).await;
-    // As repair does, so that the node lacks nothing that the block had.
-    node.put(&records[0]).await.unwrap();
-    tokio::time::sleep(Duration::from_hours(1)).await;
-    node.assert_holds(&records).await;
-    assert!(!node.store.has_unread_segments(), "open bug: io-error-hides-a-segments-copies");
+    node.store.reload(name.id).await.unwrap_err();
+    let before = node.disk.files()[&name.file_name()].clone();
+    assert!(node.store.claim(name.id).is_none());
+
+    let claim = node.store.claim_even_if_unread(name.id).unwrap();
+    for group in node.store.groups() {
+        node.store.drop_group(group).await;
+    }
+    claim.punch_holes().await;
+    assert!(!claim.unlink_if_empty().await.unwrap());
+    drop(claim);
+
+    assert!(node.store.has_unread_segments() && node.disk.files()[&name.file_name()] == before);
 }
 
 #[tokio::test(start_paused = true)]

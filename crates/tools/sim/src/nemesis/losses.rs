@@ -369,7 +369,7 @@ fn lose_folder(cluster: &Cluster, node: &Node) -> Option<Drive> {
 }
 
 /// Anywhere in a segment, but in a chunk only once, and only if the other members can give it.
-fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
+pub(super) fn flip_bit(cluster: &Cluster, node: &Node) -> Option<()> {
     let (files, view) = (node.drive.lock().files.clone(), cluster.control.view());
     let segments = files.shared_files().into_iter().filter(|(_, bytes)| !bytes.is_empty());
     let (segment, bytes) =

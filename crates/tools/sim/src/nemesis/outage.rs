@@ -1,5 +1,5 @@
-//! Two storage nodes, or a zone, stay down until the cluster has done without them. Or one half
-//! works, alone or beside a dead one, until a job has ended.
+//! Two storage nodes, or a zone, stay down until the cluster has done without them, though one may
+//! return at any moment. Or one half works, alone or beside a dead one, until a job has ended.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,8 +10,9 @@ use keyfall_types::TenantId;
 use tokio::time::{sleep, timeout};
 
 use super::any_node;
+use super::losses::flip_bit;
 use crate::cluster::{Cluster, Crash, Defect, Node, until};
-use crate::operator;
+use crate::{operator, pick};
 
 /// Call it at rest, when every chunk has all its copies and so nothing can be lost. The job, the
 /// evictions and the rebuild must then end unaided. Returns false if the cluster is too small.
@@ -23,13 +24,33 @@ pub async fn outlast_an_outage(cluster: &Arc<Cluster>, tenant: TenantId, limit: 
         let second = any_node(cluster, 0.0);
         lost.extend(lost.iter().all(|node| node.id != second.id).then_some(second));
     }
-    if !can_do_without(cluster, &lost) {
+    let early = pick(lost.iter().cloned()).filter(|_| rand::random());
+    if let Some(node) = early.as_ref().filter(|_| rand::random_bool(0.4)) {
+        // The others go only once it is evicted, so the cluster may need it back.
+        let (alone, others) = lost.iter().cloned().partition::<Vec<_>, _>(|it| it.id == node.id);
+        if !can_do_without(cluster, &alone) {
+            return false;
+        }
+        cluster.trace.note("outages-in-turn", node.id);
+        node.crash(cluster, Crash::random());
+        let is_evicted = until(limit, || cluster.control.view().is_evicted(node.id)).await;
+        assert!(is_evicted, "P6: the dead node {} is not evicted", node.id);
+        lost = if can_do_without(cluster, &others) { others } else { Vec::new() };
+    } else if !can_do_without(cluster, &lost) {
         return false;
     }
     let event = if lost.len() > 1 { "outage-of-several" } else { "outage-of-one" };
     cluster.trace.note(event, Vec::from_iter(lost.iter().map(|node| node.id)));
     lost.iter().for_each(|node| node.crash(cluster, Crash::random()));
     operator::reprotect(cluster, tenant).await.expect("P6: an outage stops no revocation");
+    if let Some(node) = early {
+        sleep(cluster.control.view().settings.evict_after.mul_f64(rand::random_range(0.0..2.0)))
+            .await;
+        cluster.trace.note("early-return", node.id);
+        (0..rand::random_range(0..3)).for_each(|_| _ = flip_bit(cluster, &node));
+        node.start(cluster);
+        lost.retain(|other| other.id != node.id);
+    }
     let has_ended = || {
         let view = cluster.control.view();
         view.tenants[&tenant].job.is_none()

@@ -417,3 +417,43 @@ fn an_upload_that_a_survey_missed_ends_beside_two_dead_members() {
         scene.come_to_rest().await;
     });
 }
+
+#[test]
+fn an_evicted_node_rejoins_with_its_shards_if_only_it_can_take_a_dead_ones_seats() {
+    simulate(async {
+        let coded = Coded::shaped(Code::FourPlusTwo, Shape::of(7)).await;
+        let (scene, cluster, members) = (&coded.scene, &coded.scene.cluster, coded.members());
+        let [evicted, dead] = [0, 1].map(|seat| &members[seat]);
+        evicted.crash(cluster, Crash::Kill);
+        assert!(until(LONG * 3, || cluster.control.view().is_evicted(evicted.id)).await);
+        dead.crash(cluster, Crash::Kill);
+        scene.reprotect().await;
+        evicted.start(cluster);
+
+        let has_ended = || scene.is_destroyed() && cluster.control.view().is_evicted(dead.id);
+        assert!(until(LONG * 5, has_ended).await);
+
+        assert_eq!(scene.holders_of_first_key(), [dead.id]);
+        assert!(coded.members().iter().all(|node| has(node, &coded.chunk)));
+    });
+}
+
+#[test]
+fn the_status_names_the_member_that_an_evicted_node_waits_for() {
+    simulate(async {
+        let coded = Coded::shaped(Code::FourPlusTwo, Shape::of(7)).await;
+        let (cluster, members) = (&coded.scene.cluster, coded.members());
+        let [evicted, dead] = [0, 1].map(|seat| &members[seat]);
+        evicted.crash(cluster, Crash::Kill);
+        assert!(until(LONG * 3, || cluster.control.view().is_evicted(evicted.id)).await);
+        coded.scene.put_off_evictions().await;
+        dead.crash(cluster, Crash::Kill);
+        evicted.start(cluster);
+        sleep(LONG * 2).await;
+
+        let problems = operator::ask(cluster, GetClusterStatus).await.unwrap().problems;
+        let mut waits = problems.iter().filter(|it| it.kind == "eviction-waits");
+        let wait = waits.find(|it| it.node == Some(evicted.name()));
+        assert!(wait.is_some_and(|it| it.advice.contains(&dead.name())), "{problems:?}");
+    });
+}

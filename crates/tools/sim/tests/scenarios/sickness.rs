@@ -11,7 +11,7 @@ use keyfall_proto::operator::{
 use keyfall_proto::standing::Work;
 use keyfall_proto::store::{ReadChunk, RelayChunk};
 use keyfall_proto::view::{Membership, NodeKind};
-use keyfall_sim::cluster::{CAPACITY_BYTES, Crash, Node, PLAIN_BUCKET};
+use keyfall_sim::cluster::{CAPACITY_BYTES, Crash, Node, PLAIN_BUCKET, until};
 use keyfall_sim::{operator, simulate};
 use keyfall_store::Reader;
 use keyfall_types::{ChunkId, KeyVersion, Revision};
@@ -117,6 +117,38 @@ fn a_renewal_that_waited_for_the_disk_beyond_its_lease_does_not_make_a_node_sett
         cluster.network.heal();
         listed(&scene, away, "settled again", |info| info.settled).await;
         assert!(has(away, &chunk));
+    });
+}
+
+#[test]
+fn slow_syncs_alone_keep_no_node_from_settling() {
+    simulate(async {
+        let scene = Scene::of(3).await;
+        let (node, lease) = (&scene.nodes[2], scene.cluster.control.view().settings.lease);
+        scene.put_off_evictions().await;
+        *node.other_jobs_wait.lock() = lease / 4;
+        sleep(LONG).await;
+        let until = Instant::now() + lease * 2;
+        listed(&scene, node, "through", |info| {
+            assert!(info.settled, "its store has kept its lease: {info:?}");
+            Instant::now() > until
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_job_ends_beside_a_disk_that_has_no_free_block_and_fails_its_reads() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let node = scene.placement(chunk.group).0.remove(0);
+        node.drive.lock().files.set_capacity(0);
+        listed(&scene, &node, "full", |info| info.troubles.contains_key(&Work::Space)).await;
+        node.drive.lock().files.fail_reads(true);
+        scene.reprotect().await;
+        listed(&scene, &node, "sick", |info| info.troubles.contains_key(&Work::Store)).await;
+        assert!(until(LONG * 3, || scene.is_destroyed()).await);
     });
 }
 

@@ -1,12 +1,12 @@
-//! Jobs and reads beside a segment that a node has not been able to read since its start.
+//! Jobs, reads, refills and drains beside a segment that a node has not been able to read since its start.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_proto::chunk::ChunkRef;
-use keyfall_proto::operator::{Blocker, GetTenantStatus};
+use keyfall_proto::operator::{Blocker, GetTenantStatus, NodeChange};
 use keyfall_replicas::Demand;
-use keyfall_sim::cluster::{Node, PLAIN_BUCKET};
+use keyfall_sim::cluster::{Crash, Drive, Node, PLAIN_BUCKET, until};
 use keyfall_sim::{operator, simulate};
 use tokio::time::sleep;
 
@@ -110,5 +110,43 @@ fn a_read_waits_for_a_chunk_that_is_only_in_unread_segments() {
             scene.nodes[2].drive.lock().files.at(&file_name).fail_reads(false);
         };
         assert_eq!(tokio::join!(gateway.process.run(read), mend).0, Some(Ok(())));
+    });
+}
+
+#[test]
+fn a_segment_whose_chunks_are_safe_elsewhere_holds_up_no_refill_and_stays() {
+    simulate(async {
+        let (scene, chunk) = with_one_object().await;
+        let [unread, emptied] = [0, 1].map(|at| &scene.nodes[at]);
+        let file_name = restart_with_a_bad_segment(&scene, unread, &chunk).await;
+        emptied.crash(&scene.cluster, Crash::Kill);
+        emptied.swap_drive(&scene.cluster, Drive::default());
+        emptied.start(&scene.cluster);
+        let is_refilling = || scene.cluster.control.view().degraded_groups().next().is_some();
+        eventually("the new disk", || emptied.serving().is_some()).await;
+        eventually("the refill", || !is_refilling() && has(emptied, &chunk)).await;
+        eventually("the survey's end", || scene.cluster.control.view().surveys.is_empty()).await;
+        assert!(has_unread(unread) && unread.drive.lock().files.files().contains_key(&file_name));
+    });
+}
+
+#[test]
+fn a_drain_keeps_an_unread_segment_until_its_chunks_are_on_other_nodes() {
+    simulate(async {
+        let scene = Scene::of(4).await;
+        scene.put_off_evictions().await;
+        let chunk = scene.put(&name(PLAIN_BUCKET, "0")).await;
+        let members = scene.placement(chunk.group).0;
+        let (node, peers) = members.split_first().unwrap();
+        scene.cluster.rotted.lock().insert(chunk.id);
+        peers.iter().for_each(|peer| rot(peer, &chunk, false));
+        let file_name = restart_with_a_bad_segment(&scene, node, &chunk).await;
+        operator::change_node(&scene.cluster, node.id, NodeChange::Drain).await.unwrap();
+        sleep(LONG * 3).await;
+        assert!(has_unread(node), "it has the only sound copy");
+        node.drive.lock().files.at(&file_name).fail_reads(false);
+        let is_empty = || scene.cluster.control.view().condition(node.id).has_emptied_disk;
+        assert!(until(LONG * 3, is_empty).await);
+        scene.clients.get(&scene.gateway(), &name(PLAIN_BUCKET, "0")).await.unwrap();
     });
 }

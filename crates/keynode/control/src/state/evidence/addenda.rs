@@ -357,7 +357,7 @@ impl Evidence {
         self.uncertified.iter().any(|serial| self.destructions[serial].excused.contains_key(&id))
     }
 
-    /// An excused disk has returned, and has no copies under the keys that were destroyed up to `walked_at`.
+    /// An excused or readmitted disk has returned, and has no copies under the keys that were destroyed up to `walked_at`.
     pub(in crate::state) fn confirm_walk(
         &mut self,
         cx: &mut Context,
@@ -366,7 +366,10 @@ impl Evidence {
         walked_at: Revision,
     ) {
         for (serial, facts) in self.destructions.clone() {
-            if facts.excused.contains_key(&id) && facts.revision <= walked_at {
+            let is_readmitted = cx.view.format >= FormatVersion::V8
+                && facts.evicted.contains(&id)
+                && !cx.view.is_evicted(id);
+            if (facts.excused.contains_key(&id) || is_readmitted) && facts.revision <= walked_at {
                 self.confirm_erasure(cx, members, id, serial);
             }
         }

@@ -3,7 +3,7 @@
 use keyfall_proto::control::{ControlResult, GroupFilled};
 use keyfall_proto::operator::quoted;
 use keyfall_proto::view::Move;
-use keyfall_types::{GroupEpoch, GroupId, NodeId};
+use keyfall_types::{FormatVersion, GroupEpoch, GroupId, NodeId};
 
 use crate::state::context::cx;
 use crate::state::{State, Step, invalid, placement};
@@ -32,6 +32,10 @@ impl State {
             Step::SurveyWithout((tenant, excuses)) => self.survey_without(tenant, excuses),
             Step::SplitGroups(ids) => placement::split_groups(cx!(self), &ids),
             Step::EvictSilent(node) => self.evict_silent(node),
+            Step::Readmit(node) => self.members.readmit_with_copies(cx!(self), node),
+            Step::SurveyUnread((node, tenant)) => {
+                self.surveys.survey_unread(cx!(self), node, tenant)
+            }
             Step::SetBehind(nodes) => {
                 self.members.mark(cx!(self), &nodes, |condition| &mut condition.behind)
             }
@@ -99,7 +103,12 @@ impl State {
         }
         if filled.in_doubt {
             // What the ranges have confirmed may not hold for these members (rule 4).
-            self.jobs.void_catalog_proofs(&mut self.view, &mut self.surveys);
+            match self.format() >= FormatVersion::V8 {
+                // A refill takes no witness away.
+                true if replaced == node => {}
+                true => self.jobs.void_proofs_counting(&mut self.view, &mut self.surveys, replaced),
+                false => self.jobs.void_catalog_proofs(&mut self.view, &mut self.surveys),
+            }
             self.advance_jobs(self.jobs.keys().copied().collect::<Vec<_>>());
             self.void_departure_surveys();
             self.surveys.doubt_groups(cx!(self), [id].into());

@@ -326,7 +326,9 @@ impl State {
                     advanced.push(tenant);
                 }
                 SurveyPurpose::Departure(node) => self.departure_verified(node, id),
-                SurveyPurpose::Count { .. } | SurveyPurpose::Early(_) => {}
+                SurveyPurpose::Count { .. }
+                | SurveyPurpose::Early(_)
+                | SurveyPurpose::Unread(_) => {}
                 SurveyPurpose::Doubt(()) => self.surveys.end_doubt(&mut self.view),
             }
         }

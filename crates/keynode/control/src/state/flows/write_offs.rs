@@ -40,7 +40,7 @@ impl State {
     }
 
     pub(super) fn write_off(&mut self, actor: &str, search: FruitlessSearch) -> ControlResult<()> {
-        let FruitlessSearch { tenant, mut chunks, disks } = search;
+        let FruitlessSearch { tenant, mut chunks, mut disks } = search;
         let Some(earlier) = self.view.tenants.get(&tenant).map(|it| &it.written_off) else {
             return invalid("there is no such tenant");
         };
@@ -80,7 +80,10 @@ impl State {
             self.advance_jobs([tenant]);
         }
         let ordered = Act { actor: actor.into(), time: self.clock.now(), ..Act::default() };
-        self.view.tenant_mut(tenant).written_off.push(WrittenOff { chunks, ordered, unsearched });
+        let is_listed = |id: &NodeId| unsearched.iter().any(|(listed, _)| listed == id);
+        disks.retain(|id, _| self.format() >= FormatVersion::V8 && is_listed(id));
+        let order = WrittenOff { chunks, ordered, unsearched, searched: disks };
+        self.view.tenant_mut(tenant).written_off.push(order);
         Ok(())
     }
 

@@ -57,6 +57,16 @@ impl Jobs {
         self.void_proofs_with(view, surveys, |excuses| excuses.contains_key(&disk));
     }
 
+    /// Voids the proofs that may have counted a copy on this disk.
+    pub(in crate::state) fn void_proofs_counting(
+        &mut self,
+        view: &mut ClusterView,
+        surveys: &mut Surveys,
+        disk: NodeId,
+    ) {
+        self.void_proofs_with(view, surveys, |excuses| !excuses.contains_key(&disk));
+    }
+
     /// Voids the proofs whose excuses have stopped being valid. Call this after each command that
     /// has changed a node or a group.
     pub(in crate::state) fn end_lapsed_excuses(

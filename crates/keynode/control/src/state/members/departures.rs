@@ -201,6 +201,32 @@ impl Members {
         cx.view.nodes[&id].membership = Membership::Member;
     }
 
+    /// Whether this evicted node would have rejoined by now, but that it cannot hand its copies over.
+    pub fn is_kept_out_by_copies(&self, view: &ClusterView, id: NodeId) -> bool {
+        let Some(record) = self.records.get(&id) else { return false };
+        view.format >= FormatVersion::V8
+            && view.is_evicted(id)
+            && view.is_fit(id)
+            && !view.is_abandoned(id)
+            && !view.is_with_thief(id)
+            && !record.stays_out
+            && !record.closed
+            && record.standing.as_ref().is_some_and(|it| it.hand_over_failure.is_some())
+    }
+
+    /// The node is then as one that a job has done without: it must start again, which removes what
+    /// it has under destroyed keys, and open jobs wait for its walk (rule 4).
+    pub(in crate::state) fn readmit_with_copies(&mut self, cx: &mut Context, id: NodeId) {
+        if self.is_kept_out_by_copies(cx.view, id) {
+            let detail = format!("{}, with its copies", cx.view.nodes[&id].name);
+            cx.audit(CLUSTER_ACTOR, "node-resume", About::Cluster, detail);
+            self.records[&id].unerased_since = None;
+            self.note_missed_destruction(cx, id);
+            self.readmit(cx, id);
+            self.publish_exit(cx, id);
+        }
+    }
+
     pub(super) fn forgive_silence(
         &mut self,
         cx: &mut Context,
