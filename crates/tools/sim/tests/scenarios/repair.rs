@@ -350,6 +350,8 @@ fn rule_10_a_copy_that_becomes_readable_during_an_offer_waits_for_the_next() {
         node.start(cluster);
         eventually("its start", || node.serving().is_some()).await;
         let store = node.storage().unwrap().store;
+        // Once its departure's survey had passed, it would give the unread segments up.
+        cluster.network.watch(|it| LONG * 10 * u32::from(it.method == "control.report-surveys"));
         operator::change_node(cluster, node.id, NodeChange::Drain).await.unwrap();
         eventually("the drain", || cluster.state().view.groups_kept_on(node.id).next().is_none())
             .await;
