@@ -28,10 +28,10 @@ A source that is denied keys cannot do that, so its taker does.
 
 It costs nothing while keys are given. A fetch with a missing key among others takes 16 s instead of 8. A drain, and an evicted node's erasure, wait while the only voter that has a key is down.
 
-**Left.**
+**The third fix.** The notes were only in memory, so after a restart a member took an offer though it had an unopened copy. The file `segments/unopened` now names those groups, and a start notes all their copies again. That costs one small write for each group while a key is missing, and a reading of those groups after a restart. A taker that cannot write the file takes no such copy. To list each chunk would have rewritten a growing file for every fetch.
 
-- The notes are in memory. After a restart a member takes an offer though it has an unopened copy. To store them needs a new file on every disk, which must also be written when that is full. `a_move_drops_no_good_copy_for_an_unopened_one_though_the_members_restart` is the expected failure. A source on an earlier release names no such copies, and a copy whose key is lost or in doubt gets no note.
-- A forgery with another digest that names an open write still holds up its group's moves until that write's node restarts. The range cannot tell it from a chunk that is about to be committed, and to drop either copy on a guess could lose the true one.
-  The fill could end in doubt, since a write that is open during a survey confirms its own chunks. That was only reasoned, and not built: the former member would still have to keep its copies, so a drain would wait as long. `a_forged_copy_that_names_an_open_write_holds_up_no_move` is the expected failure.
+**The fourth fix.** A forgery with another digest that names an open write held up its group's moves, since the range cannot tell it from a chunk that is about to be committed. A move now ends in doubt beside it, and the write confirms its own chunks by their digests. If the former member has the forgery, its drain still waits until that write ends, and `status` says so.
 
-**Tests.** `repair_does_not_spread_a_forged_copy_that_claims_the_right_digest` and `a_forged_copy_with_the_right_digest_is_neither_given_nor_taken`. For the second fix, `a_key_that_no_key_node_gives_keeps_only_its_own_copies_from_being_opened` and `a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened`. Each failed with its part of the fix switched off.
+**Left.** A copy whose key is lost or in doubt gets no note. A source that cannot write the file keeps its note only in memory.
+
+**Tests.** `repair_does_not_spread_a_forged_copy_that_claims_the_right_digest` and `a_forged_copy_with_the_right_digest_is_neither_given_nor_taken`. For the second fix, `a_key_that_no_key_node_gives_keeps_only_its_own_copies_from_being_opened` and `a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened`. Each failed with its part of the fix switched off. `a_move_drops_no_good_copy_for_an_unopened_one_though_the_members_restart` and `a_forged_copy_that_names_an_open_write_holds_up_no_move` were expected to fail until the last two fixes.

@@ -8,10 +8,17 @@
 | A dead node's range never got its new voter | That node was cut from two voters, so its new replica could not recover (rule 11) | A limping node gets a new replica only if no other can | The first test, seen failing with scenario seed 2; `a_node_with_broken_links_gets_no_new_replica_while_another_could` |
 | My first guess at that cause, which was wrong there but a fault too | The leader could not reach the new voter | It hands the range over | `a_range_gets_a_new_voter_that_its_leader_cannot_reach`, seen failing |
 
-**What still waits.** A job waits if two members of a group both take no calls, since they could still acknowledge a write together. `status` used to advise evicting them, and now advises mending or stopping them.
-`two_members_of_a_group_that_take_no_calls_are_named_and_stopping_them_ends_the_job` follows that. A dead node's ranges [no longer wait](seeds-from-200000.md) for a successor that is cut off, unless they have only three voters.
+**Two members that take no calls** supply nothing, and could still acknowledge a write together, so their group never moved. Stopping one ended the wait, so now one stops itself. After `evict_after`, the lower-numbered of the two lets its lease run out, for as long as a group needs that. It does not if over a third of the nodes fail. Rule 10 has no new exception, and control and the format are unchanged.
 
-## An attempt to end that wait, which was taken back
+My first version waited until the node was sick and leaving. It passed in the simulation, and failed on five real nodes, as the attempt below had. Two limping nodes of five count as having a common cause, so neither ever turns sick.
+
+The first plan was for control to refuse a lease to every node that is sick in this way. But nobody probes a node that is down, so it would never be found well again. Here the second node keeps its lease, and its recovery ends the first one's wait too. The cost is that the first one's gateway stops meanwhile, though its `/readyz` failed already.
+
+`a_job_ends_unaided_beside_two_members_of_a_group_that_take_no_calls` and `test_a_job_ends_beside_two_nodes_that_take_no_calls` show it. The latter had allowed 60 s, which is too little for a node to be marked, wait out `evict_after` twice, and have all its groups moved.
+
+**What still waits.** A dead node's ranges [no longer wait](seeds-from-200000.md) for a successor that is cut off, unless they have only three voters.
+
+## An earlier attempt for two such members, which was taken back
 
 The planner moved such a group off one of the two after `evict_after`, and the fill copied from the third alone, in doubt. A write that the two acknowledge together is no obstacle: it is of an earlier epoch, so the survey or its own commit must find it on the new members.
 In the simulation a job then ended unaided with five nodes and with nine. But on five real nodes, `test_a_job_ends_beside_two_nodes_that_take_no_calls` still stood at `too-few-copies`.

@@ -79,8 +79,7 @@ def test_two_voters_of_three_found_a_cluster(lab: Lab) -> None:
     expect(within(20, lambda: lab.is_ready("storage-1")), "it waits for the third")
 
 
-@open_bug("half-working-nodes-hold-jobs")
-@pytest.mark.time_limit(240)
+@pytest.mark.time_limit(360)
 def test_a_job_ends_beside_two_nodes_that_take_no_calls(lab: Lab) -> None:
     """The two share a group. A range that one of them leads can still ask that one, so every
     range has a job."""
@@ -104,7 +103,8 @@ def test_a_job_ends_beside_two_nodes_that_take_no_calls(lab: Lab) -> None:
     for tenant in tenants:
         lab.begin_job(tenant)
 
-    have_ended = within(60, lambda: all(map(lab.is_done, tenants)))
+    # One stands down after `evict_after`, and each of its groups then waits for the other in vain.
+    have_ended = within(180, lambda: all(map(lab.is_done, tenants)))
     expect(have_ended, " ".join(map(lab.blockers, tenants)))
 
 

@@ -71,9 +71,13 @@ fn until_turn(now: Timestamp, period: Duration, me: NodeId, nodes: usize) -> Dur
 
 impl Shared {
     pub async fn keep_renewing(&self) {
-        let mut last_synced = None;
+        let (mut last_synced, mut in_the_way_since) = (None, None);
         while !self.superseded.is_cancelled() {
             let period = self.view.load().settings.lease / RENEWALS_PER_LEASE;
+            if self.stands_down(&mut in_the_way_since) {
+                sleep(period).await;
+                continue;
+            }
             let nodes =
                 self.view.load().nodes.keys().take_while(|id| !id.is_further_disk()).count();
             let clock = *self.control_clock.lock();
@@ -87,6 +91,21 @@ impl Shared {
                 }
             }
         }
+    }
+
+    /// Whether the node has taken no calls for `evict_after`, and keeps a group from moving by its lease.
+    fn stands_down(&self, since: &mut Option<Instant>) -> bool {
+        let view = self.view.load();
+        let is_due = since.is_some_and(|it| it.elapsed() >= view.settings.evict_after);
+        // Nobody probes a node that is down, so its own mark then says nothing.
+        let is_in_the_way = (is_due || view.is_deaf(self.me)) && view.needs_to_stand_down(self.me);
+        *since = is_in_the_way.then(|| since.unwrap_or_else(Instant::now));
+        if is_due && is_in_the_way {
+            tracing::warn!(
+                "this node takes no calls, and lets its lease end so that its groups move"
+            );
+        }
+        is_due && is_in_the_way
     }
 
     /// `last_synced` is the renewal that has the disk's latest counter.

@@ -12,7 +12,7 @@ use keyfall_store::Admission;
 use keyfall_types::{ChunkId, GroupEpoch, GroupId, NodeId};
 use tokio::time::timeout;
 
-use crate::obtain::Withheld;
+use crate::obtain::{Awaited, Withheld};
 use crate::wire::{
     CompareCopies, Comparison, Content, DescribeCopies, DropCondemned, ListCopies, ListedCopy,
 };
@@ -157,15 +157,18 @@ impl Repair {
             judged = judged.and(mine.outcome()).and(theirs);
             lacking.extend(&rivals);
         }
-        let withheld = self.copy_from(peer, group, &lacking, Admission::Repair).await?;
+        let mut withheld = self.copy_from(peer, group, &lacking, Admission::Repair).await?;
         judged?;
         let is_disputed = |theirs: &&Content| {
             self.sound_content(group, theirs.chunk).is_some_and(|mine| mine != **theirs)
         };
-        match lacking.iter().find(is_disputed) {
-            Some(disputed) => Err(RepairError::Disputed(disputed.chunk)),
-            None => Ok(withheld),
+        for &Content { chunk, .. } in lacking.iter().filter(is_disputed) {
+            if take == Take::Uncondemned {
+                return Err(RepairError::Disputed(chunk));
+            }
+            withheld.push(Withheld { chunk, awaits: Some(Awaited::Verdict) });
         }
+        Ok(withheld)
     }
 
     /// What `peer` has in `slices`, and believes to be sound.

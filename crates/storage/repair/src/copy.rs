@@ -107,7 +107,7 @@ impl Repair {
         peer: NodeId,
         group: GroupId,
         wanted: &[Content],
-    ) -> Result<Vec<Answer>, RpcError> {
+    ) -> Result<Vec<Answer>, RepairError> {
         let (asked, began) = (wanted.len().min(self.fetch_size.0.load(Relaxed)), Instant::now());
         let chunks = wanted[..asked].iter().map(|wanted| wanted.chunk).collect();
         let is_move = self.class_in(group) == Class::Move;
@@ -120,7 +120,7 @@ impl Repair {
         if self.member.view().is_denied_keys(peer) {
             copies = self.opener.reseal_revoked(copies.records).await;
         }
-        self.unopened.note(group, &copies.unopened);
+        self.note_unopened(group, &copies.unopened).await?;
         let answers = wanted.iter().zip(copies.records);
         Ok(answers
             .map(|(it, record)| Answer { record, is_unread: unread.contains(&it.chunk) })

@@ -311,8 +311,14 @@ impl Repair {
                 }));
                 // A source that has restarted may not have found all that it had before.
                 let after = self.compare_with(peer, id, group.epoch).await?;
+                let disputed = chunks.iter().find(|it| matches!(it.awaits, Some(Awaited::Verdict)));
                 if after.start != comparison.start {
                     return Err(RepairError::Restarted(peer));
+                } else if let Some(disputed) = disputed {
+                    // A move ends in doubt, and the open write then confirms its chunks by their digests.
+                    if group.has_member(self.net.me()) {
+                        return Err(RepairError::Disputed(disputed.chunk));
+                    }
                 } else if !comparison.has_unread_segments && !after.has_unread_segments {
                     withheld.insert(peer, Vec::from_iter(chunks.iter().map(|it| it.chunk)));
                 } else if awaits_unread_segments(self.net.me(), group) {
@@ -552,7 +558,7 @@ impl Repair {
         let pulled = async {
             self.store.drain_writes(id, epoch).await?;
             // Such a copy may turn out forged once the pull has passed it over.
-            if self.has_unopened(id) {
+            if self.has_unopened(id).await {
                 return Ok(false);
             }
             let slices = self.compare_with(from, id, epoch).await?.slices;
@@ -582,7 +588,7 @@ impl Repair {
             let view = self.member.view();
             view.groups.get(&id).is_some_and(|group| duty(self.net.me(), group) == Duty::Keep)
         };
-        matches!(pulled.await, Ok(true)) && is_witness() && !self.has_unopened(id)
+        matches!(pulled.await, Ok(true)) && !self.has_unopened(id).await && is_witness()
     }
 
     /// The last step of an evicted node that has come back and handed everything over.

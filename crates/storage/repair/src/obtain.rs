@@ -51,6 +51,8 @@ pub enum Awaited {
     Members,
     #[error("no key node gives its key")]
     Key,
+    #[error("two copies of it differ, and its write is still open")]
+    Verdict,
 }
 
 /// Obtains one fetch's chunks.

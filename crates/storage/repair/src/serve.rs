@@ -101,7 +101,10 @@ impl Repair {
         let class = if is_move { Class::Move } else { Class::Rebuild };
         let copies =
             self.opener.export_as(class, fitting.map(|chunk| (group, chunk)).collect()).await;
-        self.unopened.note(group, &copies.unopened);
+        // A disk that takes no writes must still give its copies.
+        if let Err(error) = self.note_unopened(group, &copies.unopened).await {
+            tracing::warn!(%group, %error, "cannot store that copies are unopened");
+        }
         copies
     }
 

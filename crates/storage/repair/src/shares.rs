@@ -243,7 +243,8 @@ impl Repair {
             let Some(member) = member else { return Ok(()) };
             let call = ShedShares { group: id, epoch: group.epoch, tenants: tenants.clone() };
             // A copy that has not been opened may be forged.
-            let has_shed = !self.has_unopened(id) && self.net.call(member, call, SLOW_CALL).await?;
+            let has_shed =
+                !self.has_unopened(id).await && self.net.call(member, call, SLOW_CALL).await?;
             has_shed.then_some(()).ok_or(RepairError::NotShed(member))
         });
         join_all(calls).await.into_iter().collect()

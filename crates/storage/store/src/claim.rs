@@ -13,6 +13,9 @@ use crate::inventory::{Phase, SegmentInfo};
 use crate::store::{Shared, Store};
 use crate::{drops, fence, fence_file, health};
 
+/// Repair keeps this file beside the segments.
+pub const UNOPENED_FILE: &str = "unopened";
+
 /// Sole ownership of a segment, until it is dropped.
 pub struct Claim {
     pub(crate) shared: Arc<Shared>,
@@ -68,6 +71,7 @@ fn key_of_file(folder: &dyn Disk, file_name: &str) -> io::Result<Option<SegmentK
         drops::FILE_NAME,
         keyfall_disk::BALLAST,
         health::PROBE,
+        UNOPENED_FILE,
     ];
     if own.contains(&stem) || stem == keyfall_member::SUPERBLOCK_FILE {
         return Ok(None);

@@ -43,7 +43,7 @@ mod store;
 mod traces;
 
 pub use bulk::{Block, Listing, MAX_BLOCK_BYTES};
-pub use claim::Claim;
+pub use claim::{Claim, UNOPENED_FILE};
 pub use data_keys::PlacedKey;
 pub use door::Admission;
 pub use format::{Hiding, Place, SegmentId, SegmentKey, SegmentName};

@@ -86,6 +86,8 @@ impl Store {
             view.group_of(chunk).is_some_and(|group| {
                 group.witnesses().any(|node| node == member.me())
                     || group.has_deputy_on(member.me())
+                    || group.has_member(member.me())
+                        && group.lets_unfilled_confirm(call.accepts_revoked)
             })
         };
         let mut answers = Vec::with_capacity(call.chunks.len());

@@ -3,7 +3,7 @@
 use keyfall_types::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Move, Survey};
+use super::{Code, Group, Move, Survey};
 
 /// A node that keeps a member's copies for the tenants that have jobs, while the group stays open.
 ///
@@ -34,6 +34,14 @@ impl Group {
         self.deputies.iter().any(|deputy| deputy.node == node)
     }
 
+    /// Whether a member that still refills confirms the shards that it has, as a deputy does.
+    ///
+    /// A coded group has few seats to spare, and its refill may wait for another tenant's chunk. Only a
+    /// job may count on such a member, since it asks for copies under keys that are not revoked.
+    pub fn lets_unfilled_confirm(&self, accepts_revoked: bool) -> bool {
+        !accepts_revoked && self.code() != Code::Copies && !self.has_too_few_witnesses()
+    }
+
     /// Whether `node` takes the group's copies from its peers, and keeps them.
     pub fn is_held_on(&self, node: NodeId) -> bool {
         self.is_kept_on(node) || self.has_deputy_on(node)
@@ -56,9 +64,10 @@ impl Group {
 impl Survey {
     /// For each seat, the node whose word counts, if there is one.
     pub fn witnesses_in(&self, group: &Group) -> impl Iterator<Item = Option<NodeId>> {
-        group.members.iter().map(|member| match self.excused.contains_key(&member.node) {
+        let counts_unfilled = group.lets_unfilled_confirm(self.accepts_revoked);
+        group.members.iter().map(move |member| match self.excused.contains_key(&member.node) {
             true => group.deputy_for(member.node).map(|deputy| deputy.node),
-            false => member.filled.then_some(member.node),
+            false => (member.filled || counts_unfilled).then_some(member.node),
         })
     }
 

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use keyfall_types::{GroupId, NodeId};
 
-use super::{ClusterView, Group, Move};
+use super::{ClusterView, Group, Move, count_nodes};
+use crate::limping::Symptom;
 
 impl Move {
     /// For how long a move off a lost member waits for a source that is up, and supplies nothing.
@@ -41,6 +42,33 @@ impl ClusterView {
             && self.witnesses_up(group).filter(|other| !limps(*other)).count()
                 >= group.code().needed();
         self.is_up(node) && !is_passed_over
+    }
+
+    /// Whether the node reaches control, but answers no other node.
+    pub fn is_deaf(&self, node: NodeId) -> bool {
+        self.condition(node).limp.is_some_and(|it| it.symptom == Symptom::NoAnswers)
+    }
+
+    /// Whether one of this deaf node's groups could move only if the node let its lease run out.
+    ///
+    /// Deaf members supply nothing, and yet could acknowledge a write together. Once one is down, a
+    /// fill may pass over the other. That one keeps its lease, so its recovery ends this too.
+    pub fn needs_to_stand_down(&self, node: NodeId) -> bool {
+        let is_deaf = |id: &NodeId| *id == node || self.is_deaf(*id);
+        let is_stuck = |group: &Group| {
+            let (deaf, sound): (Vec<_>, Vec<_>) = group.witnesses().partition(is_deaf);
+            group.nodes().all(|id| id == node || self.is_up(id))
+                && (group.code().needed()..group.code().majority()).contains(&sound.len())
+                && deaf.len() > 1
+                && deaf.into_iter().min() == Some(node)
+        };
+        // With more, the network is the likelier cause, and nothing would be rebuilt.
+        let members = || self.storage_members().map(|(id, _)| id);
+        let sound = count_nodes(members().filter(|id| self.is_fit(*id) && !is_deaf(id)));
+        let all = count_nodes(members());
+        all - sound <= all.div_ceil(3)
+            && sound >= self.most_seats()
+            && self.groups_kept_on(node).any(|(_, group)| is_stuck(group))
     }
 
     /// Whether a move may replace `from` with only what the group's sources can give.

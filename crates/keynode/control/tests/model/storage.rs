@@ -377,6 +377,8 @@ impl World<'_> {
         let group = self.chunks[n].group_in(&theirs);
         self.has(node, n)
             && self.entry(node, n).is_some_and(is_usable)
-            && (group.witnesses().any(|witness| witness == node) || group.has_deputy_on(node))
+            && (group.witnesses().any(|witness| witness == node)
+                || group.has_deputy_on(node)
+                || group.has_member(node) && group.lets_unfilled_confirm(accepts_revoked))
     }
 }

@@ -349,19 +349,17 @@ fn a_move_drops_no_good_copy_for_one_that_was_passed_on_unopened() {
 }
 
 #[test]
-#[should_panic = "open bug: forged-copy-spreads"]
 fn a_move_drops_no_good_copy_for_an_unopened_one_though_the_members_restart() {
     simulate(async {
         let (scene, chunk, [leaver, members @ ..], _) = move_a_forgery_unopened().await;
         members.iter().for_each(|member| member.crash(&scene.cluster, Crash::Kill));
         members.iter().for_each(|member| member.start(&scene.cluster));
         scene.cluster.network.heal();
-        assert!(!until(LONG, || !has(&leaver, &chunk)).await, "open bug: forged-copy-spreads");
+        assert!(!until(LONG, || !has(&leaver, &chunk)).await, "the only good copy is gone");
     });
 }
 
 #[test]
-#[should_panic = "open bug: forged-copy-spreads"]
 fn a_forged_copy_that_names_an_open_write_holds_up_no_move() {
     // A fill hears two members, and may choose the two that have the true copy.
     for forger in (0..3).cycle().take(24) {
@@ -373,7 +371,7 @@ fn a_forged_copy_that_names_an_open_write_holds_up_no_move() {
             let step = scene.step_to_move(chunk.group, members[0].id, others[0].id);
             scene.take_steps(vec![step]).await;
             let has_moved = until(LONG, || is_member(&scene, &others[0], &chunk)).await;
-            assert!(has_moved, "open bug: forged-copy-spreads");
+            assert!(has_moved, "the group stays closed");
         });
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::operator::{GetClusterStatus, ListNodes, NodeChange};
 use keyfall_proto::view::Code;
@@ -138,7 +139,7 @@ fn a_refill_that_waits_is_named_and_holds_up_no_write_and_no_other_tenants_job()
         sleep(LONG / 2).await;
         let nodes = operator::ask(cluster, ListNodes).await.unwrap();
         let blockers = Vec::from_iter(nodes.into_iter().flat_map(|node| node.blockers));
-        let holder = format!("node {} cannot supply", refill.holders[0].id);
+        let holder = format!("{} cannot supply", refill.holders[0].name());
         assert!(blockers.iter().any(|it| it.advice.contains(&holder)), "{blockers:?}");
         let mut problems = operator::ask(cluster, GetClusterStatus).await.unwrap().problems;
         problems.retain(|it| it.kind == "repair-waits");
@@ -265,5 +266,29 @@ fn a_refill_ends_without_a_chunk_that_is_lost_and_so_does_the_job_after_a_write_
             scene.write_off(chunk).await.unwrap();
             eventually("the destruction", || scene.is_destroyed()).await;
         }
+    });
+}
+
+#[test]
+fn a_refill_that_waits_for_one_tenants_shard_holds_up_no_other_tenants_job() {
+    simulate(async {
+        let refill = Refill::new(Code::FourPlusTwo, 7).await;
+        let (scene, cluster) = (&refill.scene, &refill.scene.cluster);
+        let other = cluster.tenants()[1].id;
+        let is_in_the_group = |chunk: &ChunkRef| chunk.group == refill.chunk.group;
+        for key in 0.. {
+            let object = ObjectName { tenant: other, ..name(PLAIN_BUCKET, &key.to_string()) };
+            scene.clients.put(&scene.gateway(), &object, 2, false).await.unwrap();
+            if scene.chunks_of(&object).await.iter().any(is_in_the_group) {
+                break;
+            }
+        }
+        refill.holders[..2].iter().for_each(|node| refill.fail_reads(node));
+        refill.begin().await;
+
+        operator::reprotect(cluster, other).await.unwrap();
+
+        eventually("its end", || cluster.control.view().tenants[&other].job.is_none()).await;
+        assert!(!refill.has_ended(), "the job has waited until another node took the seat");
     });
 }

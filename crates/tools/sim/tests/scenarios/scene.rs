@@ -93,7 +93,11 @@ impl Scene {
 
     /// For a scene that cuts a node off from its partners for long, and needs its groups to stay.
     pub async fn put_off_evictions(&self) {
-        let settings = SettingsChange { evict_after: Some(LONG * 100), ..Default::default() };
+        self.set_evict_after(LONG * 100).await;
+    }
+
+    pub async fn set_evict_after(&self, time: Duration) {
+        let settings = SettingsChange { evict_after: Some(time), ..Default::default() };
         let (order, change) = (Order::by("sim"), Administration::Settings(settings));
         operator::ask(&self.cluster, Administer { order, change }).await.unwrap();
     }

@@ -234,9 +234,25 @@ fn a_dead_members_group_is_rebuilt_from_the_third_if_the_second_does_not_supply_
 }
 
 #[test]
+fn a_job_ends_unaided_beside_two_members_of_a_group_that_take_no_calls() {
+    for nodes in [5, 9] {
+        simulate(async move {
+            let scene = with_objects(nodes, None).await;
+            let chunk = scene.put(&name(PLAIN_BUCKET, "shared")).await;
+            let afflictions = deafen(&scene, &scene.placement(chunk.group).0[..2]);
+            scene.reprotect().await;
+            assert_job_ends(&scene).await;
+            drop(afflictions);
+            scene.come_to_rest().await;
+        });
+    }
+}
+
+#[test]
 fn two_members_of_a_group_that_take_no_calls_are_named_and_stopping_them_ends_the_job() {
     simulate(async {
         let scene = with_objects(9, None).await;
+        scene.put_off_evictions().await;
         let chunk = scene.put(&name(PLAIN_BUCKET, "shared")).await;
         let deaf = &scene.placement(chunk.group).0[..2];
         let _afflictions = deafen(&scene, deaf);
@@ -249,6 +265,7 @@ fn two_members_of_a_group_that_take_no_calls_are_named_and_stopping_them_ends_th
             assert!(advice.any(|it| it.contains("stop the node")), "{problems:#?}");
             node.crash(&scene.cluster, Crash::Kill);
         }
+        scene.set_evict_after(LONG / 4).await;
         assert_job_ends(&scene).await;
     });
 }
