@@ -13,7 +13,7 @@
 
 ## An old shard in an unread segment
 
-The index has one record of a chunk, so a reload must choose between two shards, and it can ask nobody.
+The index has one record of a chunk, so a reload must choose between two shards, and the store can ask nobody.
 
 | Option | Verdict |
 |---|---|
@@ -22,7 +22,7 @@ The index has one record of a chunk, so a reload must choose between two shards,
 | Fetch no shard beside an unread segment | One bad block would stop all the node's repair |
 | **Ask at the fetch, as though an old shard were there** | Chosen. The reload then only carries out an exchange that was allowed |
 
-That does not cover a node that moves into a second seat and back to the first while the same segment stays unread. Its reload then trades the second seat's shard for the first's unasked.
+That did not cover a node that moves into a second seat and back to the first while the same segment stays unread. So the reload now [asks too](bugs/reload-trades-a-needed-shard.md).
 
 ## The check
 

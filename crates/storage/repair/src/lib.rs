@@ -179,6 +179,7 @@ impl Repair {
             scheduler.run(scrub::Scrub::new(self.clone())),
             self.keep_opening(),
             self.survey_unread_segments(),
+            self.settle_trades(),
             self.walk_for_missed_destructions(),
             self.drop_unused(take_unused),
             self.drop_orphans()

@@ -268,7 +268,7 @@ impl<'a> Obtainer<'a> {
         match self.other_shard_here(chunk.id) {
             Some(_) if self.repair.is_ruined(self.id, chunk.id).await => None,
             Some((content, old)) => Some((content, Own::OldShard(Some(old)))),
-            // The reload of such a segment keeps this seat's shard, and can ask nobody.
+            // The index has one shard of a chunk, so this one would keep a hidden one out of it.
             None => (may_hide_one && store.entry(self.id, chunk.id).is_none())
                 .then(|| (chunk.into(), Own::OldShard(None))),
         }
@@ -276,11 +276,27 @@ impl<'a> Obtainer<'a> {
 
     /// The chunks whose old shards must stay, each with what may yet let it go.
     async fn not_displaceable(&self, records: &[Record]) -> BTreeMap<ChunkId, Option<Awaited>> {
-        let (me, mut here) = (self.repair.net.me(), Vec::new());
+        let mut here = Vec::new();
         for record in records {
             let chunk = record.header.chunk;
             here.extend(self.displaced_by(chunk).await.map(|old| (chunk, old)));
         }
+        self.still_needed(here).await
+    }
+
+    /// Those that can do without whichever other shard this node has beside its seat's.
+    pub async fn tradable(&self, mut chunks: Vec<ChunkRef>) -> Vec<ChunkRef> {
+        let here = chunks.iter().map(|chunk| (*chunk, ((*chunk).into(), Own::OldShard(None))));
+        let kept = self.still_needed(here.collect()).await;
+        chunks.retain(|chunk| !kept.contains_key(&chunk.id));
+        chunks
+    }
+
+    async fn still_needed(
+        &self,
+        here: Vec<(ChunkRef, (Content, Own))>,
+    ) -> BTreeMap<ChunkId, Option<Awaited>> {
+        let me = self.repair.net.me();
         if here.is_empty() {
             return BTreeMap::new();
         }

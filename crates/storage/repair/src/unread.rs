@@ -3,14 +3,16 @@
 //!
 //! The survey reads no copy, so the segment itself stays. It may yet be the only sound one of a chunk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyfall_proto::control::IsAllSafe;
+use keyfall_store::Admission;
 use keyfall_types::TenantId;
 use tokio::time::sleep;
 
 use crate::Repair;
+use crate::obtain::Obtainer;
 
 /// Most such segments are read within this time, and then cost the catalog nothing.
 const FIRST_ASKED_AFTER: Duration = Duration::from_secs(5);
@@ -25,6 +27,32 @@ impl Repair {
     fn unsurveyed(&self) -> BTreeSet<TenantId> {
         let tenants = BTreeSet::from_iter(self.store.unread_keys().iter().map(|key| key.tenant));
         &tenants - &self.surveyed.lock()
+    }
+
+    /// Lets the store choose between two shards of a chunk, once the members' answers allow that.
+    pub(crate) async fn settle_trades(&self) {
+        while self.store.has_unread_segments() {
+            let (view, mut by_group) = (self.member.view(), BTreeMap::<_, Vec<_>>::new());
+            for (origin, chunk) in self.store.take_awaited_trades() {
+                let group = view.group_containing(origin.narrowed_to(chunk));
+                group.into_iter().for_each(|(id, _)| by_group.entry(id).or_default().push(chunk));
+            }
+            let mut allowed = BTreeSet::new();
+            for (id, chunks) in by_group {
+                // A node without a seat hands one shard over, and then has only the other.
+                let Ok(obtainer) = Obtainer::new(self, &view, id, Admission::Mend) else {
+                    continue;
+                };
+                let headers = self.store.headers(id, &chunks).await;
+                let chunks = obtainer.tradable(headers.iter().map(|it| it.chunk).collect()).await;
+                allowed.extend(chunks.iter().map(|chunk| chunk.id));
+            }
+            for segment in self.store.unread_segments().into_iter().filter(|_| !allowed.is_empty())
+            {
+                _ = self.store.reload_trading(segment, allowed.clone()).await;
+            }
+            sleep(ASK_EVERY).await;
+        }
     }
 
     /// Once is enough, since only a start leaves a segment unread.

@@ -150,6 +150,8 @@ pub struct Inventory {
     /// Saved with the drops that the rewrites made.
     pub totals: Totals,
     unsaved_totals: BTreeSet<SegmentKey>,
+    /// The chunks of which a reload has found two different shards, and keeps both for now.
+    pub awaited_trades: BTreeSet<(GroupId, ChunkId)>,
     pub unmended: BTreeMap<(GroupId, ChunkId), Unmended>,
     /// How often repair has judged that since this start.
     pub judgements: u64,

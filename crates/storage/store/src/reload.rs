@@ -7,7 +7,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use keyfall_disk::{Access, Queue};
-use keyfall_types::{Backoff, GroupId};
+use keyfall_types::{Backoff, ChunkId, GroupId};
 use tokio::time::sleep;
 
 use crate::bulk::ENTRIES_PER_LOCK;
@@ -50,12 +50,26 @@ impl Store {
 
     /// Tries again to load an unread segment. Does nothing while another call is at work on it.
     pub async fn reload(&self, id: SegmentId) -> io::Result<()> {
+        self.reload_trading(id, BTreeSet::new()).await
+    }
+
+    /// The chunks of which the last reloads found two different shards, since the last call.
+    pub fn take_awaited_trades(&self) -> BTreeSet<(GroupId, ChunkId)> {
+        std::mem::take(&mut self.0.inventory.lock().awaited_trades)
+    }
+
+    /// The chunks in `allowed` can do without any shard here but that of this node's seat (rule 10).
+    pub async fn reload_trading(
+        &self,
+        id: SegmentId,
+        allowed: BTreeSet<ChunkId>,
+    ) -> io::Result<()> {
         // Claimed within the job, so a caller that gives up leaves it unowned.
         let job = self.0.run(Queue::Reads, move |shared| {
             let Some(info) = shared.inventory.lock().claim(id, Phase::Unread) else {
                 return Ok(());
             };
-            let outcome = shared.take_in(info.name);
+            let outcome = shared.take_in(info.name, &allowed);
             let phase = if outcome.is_ok() { Phase::Sealed } else { Phase::Unread };
             shared.inventory.lock().release(id, phase);
             shared.announce_any_damage();
@@ -84,7 +98,7 @@ pub async fn keep_reloading(shared: Weak<Shared>) {
 }
 
 impl Shared {
-    fn take_in(&self, name: SegmentName) -> io::Result<()> {
+    fn take_in(&self, name: SegmentName, allowed: &BTreeSet<ChunkId>) -> io::Result<()> {
         let loaded = match load_segment(&*self.disk, name, self.hiding(name)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Loaded::default(),
             other => other?,
@@ -109,7 +123,8 @@ impl Shared {
             contests.iter().flat_map(|c| [c.rival.segment, c.holder.segment]).collect();
         let mut sound = BTreeSet::new();
         segments.into_iter().try_for_each(|id| self.add_sound_places(id, &mut sound))?;
-        contests.into_iter().try_for_each(|contest| self.decide(&contest, &sound))
+        let decided = Vec::from_iter(contests.iter().map(|it| self.decide(it, &sound, allowed)));
+        decided.into_iter().collect()
     }
 
     fn add_sound_places(&self, id: SegmentId, sound: &mut BTreeSet<Place>) -> io::Result<()> {
@@ -125,8 +140,13 @@ impl Shared {
 
     /// Keeps a sound record, then this seat's shard, then an unfenced one, then the newer.
     ///
-    /// Repair stores a shard beside an unread segment only if the chunk can do without another in there.
-    fn decide(&self, contest: &Contest, sound: &BTreeSet<Place>) -> io::Result<()> {
+    /// The chunk may need either of two different shards, so those both stay until it is `allowed`.
+    fn decide(
+        &self,
+        contest: &Contest,
+        sound: &BTreeSet<Place>,
+        allowed: &BTreeSet<ChunkId>,
+    ) -> io::Result<()> {
         let (&Contest { group, rival, holder }, is_fenced) = (contest, self.door.fenced());
         let (view, mut inventory) = (self.member.view(), self.inventory.lock());
         // An earlier contest may have put in another record of this segment, which was read too.
@@ -142,7 +162,13 @@ impl Shared {
                 inventory.segment(place.segment).expect("it is claimed or pointed at").name.key;
             (opens && sound.contains(&place), fits, !is_fenced(key), place)
         };
-        let (is_sound, .., winner) = rank(rival, true).max(rank(holder, opens));
+        let ranks = [rank(rival, true), rank(holder, opens)];
+        let is_trade = rival.shard() != holder.shard() && ranks.iter().all(|rank| rank.0);
+        if is_trade && !allowed.contains(&rival.chunk) {
+            inventory.awaited_trades.insert((group, rival.chunk));
+            return Err(io::Error::other("it has a second shard of a chunk that may need both"));
+        }
+        let (is_sound, .., winner) = ranks[0].max(ranks[1]);
         if winner == holder.place() {
             inventory.bury(rival.place());
         } else {

@@ -763,28 +763,64 @@ async fn rule_10_a_returned_node_keeps_a_needed_shard_that_it_fails_to_read() {
     }
 }
 
+/// Starts node 0 again. Its disk fails every read from then on.
+async fn start_with_unread_segments(rig: &mut Rig) -> MemoryDisk {
+    let disk = rig.nodes[&node(0)].disk.crash();
+    disk.hold_jobs();
+    let fail_the_segments = async {
+        // One job reads the fences, and the next the drops.
+        for _ in 0..3 {
+            disk.run_held_jobs();
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        disk.fail_reads(true);
+        disk.release_jobs();
+    };
+    tokio::join!(biased; fail_the_segments, rig.start(0, disk.clone()));
+    let store = &rig.repair(0).store;
+    assert!(store.has_unread_segments() && !store.has_any(rig.id));
+    disk
+}
+
 #[tokio::test(start_paused = true)]
 async fn rule_10_a_returned_node_keeps_a_needed_shard_that_is_in_an_unread_segment() {
     for code in CODED {
         let (mut rig, shards) = return_with_a_needed_shard(code).await;
-        let disk = rig.nodes[&node(0)].disk.crash();
-        disk.hold_jobs();
-        let fail_the_segments = async {
-            // One job reads the fences, and the next the drops.
-            for _ in 0..3 {
-                disk.run_held_jobs();
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-            disk.fail_reads(true);
-            disk.release_jobs();
-        };
-        tokio::join!(biased; fail_the_segments, rig.start(0, disk.clone()));
-        let store = &rig.repair(0).store;
-        assert!(store.has_unread_segments() && !store.has_any(rig.id));
+        let disk = start_with_unread_segments(&mut rig).await;
         rig.mend(0, &shards[0]).await;
         disk.fail_reads(false);
         tokio::time::sleep(Duration::from_mins(1)).await;
         assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(&shards[0]), "{code}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rule_10_a_reload_trades_a_second_seats_shard_only_if_the_chunk_can_do_without_it() {
+    for (code, is_needed) in CODED.into_iter().flat_map(|code| [(code, true), (code, false)]) {
+        let mut rig = Rig::new(code).await;
+        let shards = rig.write(1, 1000).await;
+        let disk = start_with_unread_segments(&mut rig).await;
+        // It takes seat 1, and is then on its way back to seat 0, whose shard it cannot read.
+        rig.change_group(|it| (it.members[0].node, it.members[1].node) = (node(SPARE), node(0)))
+            .await;
+        rig.repair(0).store.admit(shards[1].clone(), Admission::Repair).await.unwrap();
+        rig.repair(SPARE).store.admit(shards[0].clone(), Admission::Repair).await.unwrap();
+        rig.lose(1, &shards[0]).await;
+        rig.change_group(|group| {
+            group.members[1].node = node(1);
+            group.moving = Some(Move { from: node(SPARE), to: node(0) });
+        })
+        .await;
+        for seat in (code.needed() as u32..6).filter(|_| is_needed) {
+            rig.lose(seat, &shards[0]).await;
+        }
+
+        disk.fail_reads(false);
+        _ = tokio::time::timeout(Duration::from_mins(1), rig.repair(0).settle_trades()).await;
+
+        let kept = &shards[usize::from(is_needed)];
+        assert_eq!(rig.held(0, &shards[0]).await.as_ref(), Some(kept), "{code}");
+        assert_eq!(rig.repair(0).store.has_unread_segments(), is_needed);
     }
 }
 

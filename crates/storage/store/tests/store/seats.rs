@@ -87,7 +87,7 @@ async fn rule_4_a_node_that_returns_to_another_seat_does_not_count_its_old_shard
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_two_shards_of_a_chunk_a_start_keeps_that_of_its_seat() {
+async fn of_two_shards_of_a_chunk_a_start_keeps_both_until_that_of_its_seat_is_enough() {
     for seat in [1, 3] {
         let node = start(1).await;
         node.put(&shard(0, 1)).await.unwrap();
@@ -95,6 +95,9 @@ async fn of_two_shards_of_a_chunk_a_start_keeps_that_of_its_seat() {
         node.store.admit(shard(0, 3), Admission::Repair).await.unwrap();
         // The crash comes before the log of drops has the older record.
         let node = Node::start(node.disk.crash(), seated_at(seat)).await;
+        let [segment] = node.store.unread_segments()[..] else { panic!("one shard has gone") };
+        assert_eq!(node.store.take_awaited_trades(), [(GROUP, id(0))].into());
+        node.store.reload_trading(segment, [id(0)].into()).await.unwrap();
         node.assert_holds(&[shard(0, seat)]).await;
     }
 }
