@@ -121,8 +121,10 @@ def test_a_job_ends_beside_torn_records_of_a_dead_gateway(lab: Lab) -> None:
     def are_sick() -> bool:
         return all(has_stuck_sweep(lab, name) for name in torn)
 
-    # Or the eviction could begin first.
-    require(within(90, lambda: are_sick() or "member-awaited" in lab.blockers("acme"), 1), "no wait")
+    def is_waiting() -> bool:
+        return are_sick() or "member-awaited" in lab.blockers("acme")
+
+    require(within(90, is_waiting, 1), "no sweep waits")  # Or the eviction could begin first.
     lab.order("settings", "set", "evict_after=5s")
 
     expect(within(90, lambda: lab.is_done("acme"), 1), "the dead node stays, and the job stands")
