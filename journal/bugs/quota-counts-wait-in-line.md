@@ -6,6 +6,8 @@
 
 **Cause.** `enforce_quotas` runs eight counts at once, from a queue that it refills only when it is empty. A tenant that newly reaches its quota keeps its place while it sleeps for half a lease.
 
-**Proposed fix.** Give up the place once the ranges have answered. Refill the queue at each tick, with tenants that may have crossed their quota first.
+**Fix.** A count gives up its place once the ranges have answered. The line is renewed at each tick. Tenants that write or delete take turns with first counts and lapsed ones, since a strict priority would let forty busy tenants stop all others' counts.
 
-**Test.** `test_a_quota_is_enforced_though_many_tenants_reach_theirs` is expected to fail.
+**Cost.** The leader looks through the tenants each second, also while counts are waiting.
+
+**Test.** `test_a_quota_is_enforced_though_many_tenants_reach_theirs` failed without the fix. `an_active_tenant_waits_for_one_routine_count_and_a_routine_one_keeps_its_place` checks the order.

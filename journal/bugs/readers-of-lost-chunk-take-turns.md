@@ -6,6 +6,10 @@
 
 **Cause.** `ChunkCache::get_or_fetch` shares only a success. After a failure one waiter begins the next fetch, and the others wait with no deadline.
 
-**Proposed fix.** Give a failure to all who were waiting when the fetch began, and put the read's deadline around the wait.
+**Fix.** A failure goes to all who were waiting when its fetch began (`net/fetches.rs`). Later ones wait for a second fetch, since the first may have failed for a cause that has passed. That alone leaves up to 40 s of readers if the holders are silent. So after 3 s only 32 wait, and the others get the last failure at once. Access keys' secrets were fetched in the same way, and have the same fix.
 
-**Test.** `test_the_readers_of_a_lost_object_get_their_answers_together` is expected to fail.
+The 503 also said that the store "did not answer", though every holder had. It now says that there are too few good copies.
+
+**Cost.** A lock and a channel for each miss of the cache. If a sound chunk takes over 3 s, its further readers get 503 instead of waiting.
+
+**Test.** `test_the_readers_of_a_lost_object_get_their_answers_together` and `test_a_crowd_leaves_the_gateway_to_others` failed without the fix. `readers_of_what_is_lost_wait_for_two_fetches_at_most_and_do_not_pile_up` runs in simulated time.

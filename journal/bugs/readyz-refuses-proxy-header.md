@@ -6,6 +6,8 @@
 
 **Cause.** Only the S3 port reads the header. The admin port takes it for the start of TLS.
 
-**Proposed fix.** Skip a PROXY header on the admin port if there is one. Its first byte tells it from TLS. Checks without one must go on working.
+**Fix.** The admin port skips a PROXY header if there is one. Its first byte tells it from TLS, and nothing there uses its address, so no list is needed.
 
-**Test.** `test_a_health_check_may_begin_with_a_proxy_header` is expected to fail.
+**Cost.** One more system call for each admin connection.
+
+**Test.** `test_a_health_check_may_begin_with_a_proxy_header` failed without the fix.

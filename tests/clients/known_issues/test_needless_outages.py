@@ -26,7 +26,6 @@ PROXY_HEADER = b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0"
 LONGER_THAN_ORPHANS_ARE_KEPT_S = 610
 
 
-@open_bug("readyz-refuses-proxy-header")
 def test_a_health_check_may_begin_with_a_proxy_header(lab: Lab) -> None:
     lab.plan()
     config = lab.config("storage-1")

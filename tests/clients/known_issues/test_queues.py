@@ -14,12 +14,11 @@ from .lab import STORAGE, Bucket, Lab, in_parallel
 from .scenes import acme
 from .test_endless_waits import records, rot
 from .test_quotas import is_refused
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
 
-@open_bug("paced-answers-pile-up")
 def test_a_tenant_that_asks_far_more_than_its_rate_is_told_to_slow_down(lab: Lab) -> None:
     """The downloads need 24 s of the rate, and each keeps a connection until it ends."""
     bucket, count = acme(lab), 400
@@ -40,7 +39,6 @@ def test_a_tenant_that_asks_far_more_than_its_rate_is_told_to_slow_down(lab: Lab
     expect(began < count * 3 / 4, f"{began} of {count} downloads began")
 
 
-@open_bug("quota-counts-wait-in-line")
 def test_a_quota_is_enforced_though_many_tenants_reach_theirs(lab: Lab) -> None:
     """Eight counts run at once, and each rests for half a lease. That makes 54 s for all."""
     lab.found("lease=9s")
@@ -61,7 +59,6 @@ def test_a_quota_is_enforced_though_many_tenants_reach_theirs(lab: Lab) -> None:
     expect(refusals == len(buckets), f"{refusals} tenants are refused", sign=is_enforced)
 
 
-@open_bug("readers-of-lost-chunk-take-turns")
 def test_the_readers_of_a_lost_object_get_their_answers_together(lab: Lab) -> None:
     """A fetch of a missing chunk takes 2 s, so ten that take turns need 20 s."""
     bucket = acme(lab, 1)
@@ -71,7 +68,9 @@ def test_the_readers_of_a_lost_object_get_their_answers_together(lab: Lab) -> No
         rot(lab, name)
     lab.dev("up")
     require(within(30, lambda: bucket.must("HEAD", "0")), "the cluster does not serve")
-    require(bucket.send("GET", "0").status == 503, "the object reads")
+    alone = bucket.send("GET", "0")
+    require(alone.status == 503, "the object reads")
+    expect(b"too few good copies" in alone.body, f"a reader is told {alone.body!r}")
     began = time.monotonic()
 
     in_parallel(lambda _: bucket.send("GET", "0"), range(10), threads=10)

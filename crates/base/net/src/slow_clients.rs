@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustix::io::Errno;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep};
 
 /// A client must move this much within each timeout, so a trickle counts as silence.
@@ -92,15 +92,7 @@ impl<S> WriteTimeout<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for WriteTimeout<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
-    }
-}
+crate::read_through!(WriteTimeout);
 
 impl<S: AsFd> WriteTimeout<S> {
     /// Linux calls a socket writable only once much of its buffer is free, which may be over a
@@ -128,13 +120,7 @@ impl<S: AsFd> WriteTimeout<S> {
 }
 
 impl<S: AsyncWrite + AsFd + Unpin> AsyncWrite for WriteTimeout<S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
+    crate::write_as_vectored!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,

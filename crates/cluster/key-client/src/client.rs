@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use futures::FutureExt;
 use keyfall_member::{FenceKeeper, Member};
-use keyfall_net::Net;
+use keyfall_net::{Fetches, Net};
 use keyfall_proto::keys::{DataKey, Envelope, KeyError, MintedKey, UnwrapPath};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, NodeId, TenantId};
@@ -15,7 +15,7 @@ use quick_cache::sync::Cache;
 use crate::batcher::Batcher;
 use crate::cache::{KeyCache, check_routine};
 use crate::pools::{Pool, Pools};
-use crate::router::{Route, Router};
+use crate::router::{FOR_A_SECRET, Route, Router, too_late};
 use crate::signer::Signer;
 
 const CACHED_SECRETS: usize = 32_768;
@@ -31,6 +31,7 @@ struct Inner {
     pools: Mutex<Pools>,
     /// By id and salt, since an id can be made again.
     secrets: Cache<(String, [u8; 16]), Arc<Signer>>,
+    secret_fetches: Fetches<(String, [u8; 16]), KeyError>,
 }
 
 impl KeyClient {
@@ -43,6 +44,7 @@ impl KeyClient {
             cache: KeyCache::new(&member.view()),
             pools: Mutex::default(),
             secrets: Cache::new(CACHED_SECRETS),
+            secret_fetches: Fetches::default(),
         });
         member.add_fence_keeper(Arc::new(Keeper(Arc::downgrade(&inner))));
         Self(inner)
@@ -121,7 +123,9 @@ impl KeyClient {
         // The box keeps the rare call out of each request's future.
         let fetch =
             async { Ok(Arc::new(Signer::new(Box::pin(self.0.router.secret(access_key)).await?))) };
-        self.0.secrets.get_or_insert_async(&(access_key.to_owned(), salt), fetch).await
+        let key = (access_key.to_owned(), salt);
+        let secret = self.0.secret_fetches.get(&self.0.secrets, &key, FOR_A_SECRET.limit, fetch);
+        secret.await.map_err(|cause| cause.unwrap_or_else(too_late))
     }
 
     /// How many data keys this node has in its pools and its cache.

@@ -27,7 +27,7 @@ const FOR_A_CHUNK: Ask = Ask {
     retries: false,
     limit: CALL_TIMEOUT,
 };
-const FOR_A_SECRET: Ask = Ask {
+pub(crate) const FOR_A_SECRET: Ask = Ask {
     transfer: Duration::ZERO,
     resend_after: Duration::from_millis(700),
     retries: true,
@@ -74,6 +74,10 @@ struct Rota {
     /// The same for those that give shares. Empty if keys are not shared.
     sharers: Vec<(NodeId, bool)>,
     turn: usize,
+}
+
+pub(crate) fn too_late() -> KeyError {
+    KeyError::Unavailable("no answer in time".into())
 }
 
 impl Router {
@@ -189,9 +193,10 @@ impl Router {
             })
         };
         let nodes = self.candidates(avoid);
-        self.net.ask(ask, || nodes.clone(), attempt).await.unwrap_or_else(|cause| {
-            Err(KeyError::Unavailable(cause.unwrap_or_else(|| "no answer in time".into())))
-        })
+        self.net
+            .ask(ask, || nodes.clone(), attempt)
+            .await
+            .unwrap_or_else(|cause| Err(cause.map_or_else(too_late, KeyError::Unavailable)))
     }
 
     fn candidates(&self, avoid: Option<NodeId>) -> Vec<NodeId> {

@@ -9,6 +9,7 @@ use axum::Router;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use keyfall_net::proxy_protocol::skip_any_header;
 use keyfall_net::slow_clients::WriteTimeout;
 use keyfall_net::{Net, Turnover};
 use tokio::net::{TcpListener, TcpStream};
@@ -51,15 +52,19 @@ pub async fn serve(listener: TcpListener, net: Net, router: Router) {
 }
 
 async fn serve_connection(
-    tcp: TcpStream,
+    mut tcp: TcpStream,
     net: Net,
     router: Router,
     turnover: Arc<Turnover>,
 ) -> io::Result<()> {
     tcp.set_nodelay(true)?;
     let identity = net.identity().ok_or_else(|| io::Error::other("the node has no certificate"))?;
-    let tcp = WriteTimeout::new(tcp, READER_TIMEOUT, || true);
-    let handshake = TlsAcceptor::from(identity.https_config()).accept(tcp);
+    let handshake = async {
+        // Some balancers put one on their checks of `/readyz` too.
+        skip_any_header(&mut tcp).await?;
+        let tcp = WriteTimeout::new(tcp, READER_TIMEOUT, || true);
+        TlsAcceptor::from(identity.https_config()).accept(tcp).await
+    };
     let mut asked_to_close = pin!(turnover.is_wanted());
     let stream = tokio::select! {
         stream = timeout(CLIENT_TIMEOUT, handshake) => stream??,

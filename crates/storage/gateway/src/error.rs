@@ -68,6 +68,13 @@ pub(crate) fn store_failed(error: ReplicaError) -> S3Error {
             ServiceUnavailable,
             "The storage key for this data is lost. Ask the operator to run `keyfall status`."
         ),
+        ReplicaError::Missing => {
+            tracing::warn!(cause = %error, "an S3 request failed");
+            s3_error!(
+                ServiceUnavailable,
+                "The storage nodes have too few good copies of this data. Tell the operator."
+            )
+        }
         other => unavailable("store", other),
     }
 }

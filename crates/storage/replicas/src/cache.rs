@@ -2,12 +2,14 @@
 //! so that the audit learns of each chunk that is read under the revoked key.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use keyfall_member::FenceKeeper;
+use keyfall_net::Fetches;
 use keyfall_proto::chunk::ChunkRef;
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{ChunkId, NodeId};
@@ -15,6 +17,8 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio::time::Instant;
+
+use crate::{GIVE_UP_AFTER, ReplicaError, too_late};
 
 /// Less what the store's data keys take, which save a call for fewer bytes.
 const CAPACITY_BYTES: u64 = 256 << 20;
@@ -48,6 +52,7 @@ impl Weighter<Key, Bytes> for ByLength {
 
 pub struct ChunkCache {
     content: Arc<Cache<Key, Bytes, ByLength>>,
+    fetches: Fetches<Key, ReplicaError>,
     /// By a hash of what was asked for.
     last_download: Cache<u64, Instant>,
 }
@@ -64,7 +69,11 @@ impl ChunkCache {
                 content.set_capacity(CAPACITY_BYTES.saturating_sub(taken_bytes));
             }
         });
-        Self { content, last_download: Cache::new(REMEMBERED_DOWNLOADS) }
+        Self {
+            content,
+            fetches: Fetches::default(),
+            last_download: Cache::new(REMEMBERED_DOWNLOADS),
+        }
     }
 
     pub fn keeper(&self, me: NodeId) -> Arc<dyn FenceKeeper> {
@@ -82,13 +91,13 @@ impl ChunkCache {
     }
 
     /// Readers of one chunk at one time share a single `fetch`.
-    pub async fn get_or_fetch<E>(
+    pub async fn get_or_fetch(
         &self,
         chunk: &ChunkRef,
         fenced_versions: u32,
         demand: Demand,
-        fetch: impl Future<Output = Result<Bytes, E>>,
-    ) -> Result<Bytes, E> {
+        fetch: impl Future<Output = Result<Bytes, ReplicaError>>,
+    ) -> Result<Bytes, ReplicaError> {
         let key = (chunk.id, fenced_versions);
         // Most large chunks are read once. Their memory is then used again while the processor has it.
         if chunk.len >= LARGE_CHUNK_BYTES
@@ -97,7 +106,9 @@ impl ChunkCache {
         {
             return fetch.await;
         }
-        self.content.get_or_insert_async(&key, async { fetch.await.map(detach) }).await
+        let fetch = pin!(async { fetch.await.map(detach) });
+        let content = self.fetches.get(&self.content, &key, GIVE_UP_AFTER, fetch).await;
+        content.map_err(|cause| cause.unwrap_or_else(too_late))
     }
 }
 

@@ -2,7 +2,9 @@
 //! its quota. Word of activity can be lost, and not all that frees space is reported, so every count
 //! also lapses. A tenant without a quota costs nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+mod line;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use keyfall_types::{NodeId, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
+use self::line::{Cause, Line};
 use super::questions::COUNT_WAIT;
 use super::service::Service;
 use crate::state::{CLUSTER_ACTOR, Command, State, SurveyRecord};
@@ -61,6 +64,17 @@ impl Counted {
             *most = bytes.max(*most);
         }
     }
+}
+
+/// A count whose ranges have answered.
+struct Count {
+    usage: Usage,
+    /// Otherwise it is a bound, from some of the ranges.
+    is_whole: bool,
+    took: Duration,
+    /// Those that ran as it began.
+    uploads: BTreeMap<NodeId, u64>,
+    last: Option<Counted>,
 }
 
 /// Ranges count at different moments, so a count can hold both deleted data and what took its place.
@@ -212,48 +226,60 @@ impl Service {
 
     /// No count waits for another to end, since one tenant's ranges may be large or down.
     pub async fn enforce_quotas(&self, counts: &Counts) -> ControlResult<()> {
-        let (mut due, mut running) = (VecDeque::new(), FuturesUnordered::new());
-        let mut began = BTreeMap::<TenantId, Instant>::new();
+        let (mut counting, mut judging) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let (mut line, mut began) = (Line::default(), BTreeMap::<TenantId, Instant>::new());
+        let mut under_way = BTreeSet::new();
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            tokio::select! {
+            let ended = tokio::select! {
                 biased;
-                Some((id, outcome)) = running.next() => {
-                    began.remove(&id);
-                    match outcome {
-                        Ok(()) | Err(ControlError::NotLeader(_)) => {}
-                        Err(error) => tracing::warn!(tenant = %id, %error, "cannot count for a quota"),
-                    }
+                Some(ended) = judging.next() => Some(ended),
+                _ = ticks.tick() => {
+                    let due = self.due_counts(counts).into_iter();
+                    line.renew(due.filter(|(id, _)| !under_way.contains(id)).collect());
+                    None
                 }
-                _ = ticks.tick() => if due.is_empty() {
-                    due.extend(self.due_counts(counts).into_iter().filter(|id| !began.contains_key(id)));
+                // Judging a count may take half a lease, but asks nothing of the ranges.
+                Some((id, count)) = counting.next() => {
+                    began.remove(&id);
+                    judging.push(async move { (id, self.judge(counts, id, count).await) });
+                    None
+                }
+            };
+            if let Some((id, outcome)) = ended {
+                under_way.remove(&id);
+                match outcome {
+                    Ok(()) | Err(ControlError::NotLeader(_)) => {}
+                    Err(error) => tracing::warn!(tenant = %id, %error, "cannot count for a quota"),
                 }
             }
             while began.values().filter(|at| at.elapsed() < SLOW_COUNT).count() < COUNTS_AT_ONCE
-                && let Some(id) = due.pop_front()
+                && let Some(id) = line.next()
             {
                 began.insert(id, Instant::now());
-                running.push(async move { (id, self.enforce_quota(counts, id).await) });
+                under_way.insert(id);
+                counting.push(async move { (id, self.count_for_quota(counts, id).await) });
             }
         }
     }
 
-    fn due_counts(&self, counts: &Counts) -> Vec<TenantId> {
+    fn due_counts(&self, counts: &Counts) -> Vec<(TenantId, Cause)> {
         let tenants = self.replica.with(|state| state.view.tenants.clone());
         let is_limited = |it: &Arc<Tenant>| it.quota.limits_storage() && !it.is_emptied();
         // Gateways report no activity of the others, so their counts go out of date unseen.
         counts.whole.lock().retain(|id, _| tenants.get(id).is_some_and(is_limited));
         counts.tallies.lock().retain(|id, _| tenants.get(id).is_some_and(is_limited));
-        let due = tenants.into_iter().filter(|(id, tenant)| {
-            let since = self.activity_of(*id);
-            is_limited(tenant) && {
-                let (running, mut counts) = (self.uploads(*id), counts.whole.lock());
-                counts.entry(*id).and_modify(|counted| counted.note_uploads(running));
-                is_due(tenant, counts.get(id), since)
-            }
+        let limited = tenants.into_iter().filter(|(_, tenant)| is_limited(tenant));
+        let due = limited.filter_map(|(id, tenant)| {
+            let since = self.activity_of(id);
+            let (running, mut counts) = (self.uploads(id), counts.whole.lock());
+            let is_active = since != Activity::default() || !running.is_empty();
+            counts.entry(id).and_modify(|counted| counted.note_uploads(running));
+            let cause = if is_active { Cause::Activity } else { Cause::Routine };
+            is_due(&tenant, counts.get(&id), since).then_some((id, cause))
         });
-        due.map(|(id, _)| id).collect()
+        due.collect()
     }
 
     /// The bytes of the tenant's running uploads, as of each node's last renewal.
@@ -300,9 +326,13 @@ impl Service {
         plus(usage, uploading.saturating_sub(since.added.bytes).min(after))
     }
 
-    async fn enforce_quota(&self, counts: &Counts, id: TenantId) -> ControlResult<()> {
-        let tenant = || self.replica.with(|state| state.view.tenants.get(&id).cloned());
-        let Some(before) = tenant() else { return Ok(()) };
+    fn tenant_now(&self, id: TenantId) -> Option<Arc<Tenant>> {
+        self.replica.with(|state| state.view.tenants.get(&id).cloned())
+    }
+
+    /// `None` if the tenant is gone.
+    async fn count_for_quota(&self, counts: &Counts, id: TenantId) -> ControlResult<Option<Count>> {
+        let Some(before) = self.tenant_now(id) else { return Ok(None) };
         let last = counts.whole.lock().remove(&id);
         let since = self.activity.lock().remove(&id).unwrap_or_default();
         counts.tallies.lock().entry(id).or_default().note_activity(since);
@@ -316,8 +346,17 @@ impl Service {
             usage = self.count_whole(counts, id) => (usage?, true),
             bound = self.count_until_crossed(counts, id, has_news) => (bound?, false),
         };
-        let took = began.elapsed();
-        let Some(tenant) = tenant() else { return Ok(()) };
+        Ok(Some(Count { usage, is_whole, took: began.elapsed(), uploads, last }))
+    }
+
+    async fn judge(
+        &self,
+        counts: &Counts,
+        id: TenantId,
+        count: ControlResult<Option<Count>>,
+    ) -> ControlResult<()> {
+        let Some((count, tenant)) = count?.zip(self.tenant_now(id)) else { return Ok(()) };
+        let Count { usage, is_whole, took, uploads, last } = count;
         let quota = tenant.quota;
         let was_reached =
             |it: Counted| quota.is_reached_by(plus(it.usage, it.uploads.values().sum()));

@@ -21,6 +21,7 @@ use super::documents::Document;
 use super::form::{self, Form};
 use super::key_watch::KeyWatch;
 use super::signature::{Chain, PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
+use super::unparsed::BusyConnection;
 use crate::admission::{Pass, Requester};
 use crate::api::{Caller, Trailers, number_header};
 use crate::budget::Share;
@@ -54,6 +55,7 @@ pub(super) struct ExchangeState {
     pub document: Option<Document>,
     pub document_memory: Option<Share>,
     pub pass: Option<Pass>,
+    pub connection: Option<BusyConnection>,
     pub throttle: Option<Throttle>,
     /// The request was refused for its tenant's rates, which is no failure of this node.
     pub is_over_rate: bool,

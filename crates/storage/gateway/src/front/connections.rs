@@ -18,6 +18,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use keyfall_net::Turnover;
+use keyfall_net::proxy_protocol::{begins_with_header, read_client};
 use keyfall_net::slow_clients::{WriteTimeout, discard_rest};
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -32,9 +33,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::Front;
 use super::logging::Connection;
-use super::proxy_protocol::{begins_with_header, read_client};
 use super::unparsed::{Answer, Answers, Identifying};
 use crate::api::number_header;
+use crate::budget::Budget;
 use crate::config::{MAX_HEADERS, TlsSource};
 use crate::panics::contain;
 
@@ -100,6 +101,7 @@ pub(crate) async fn serve(
     front: Arc<Front>,
     stop: Stop,
 ) {
+    front.connections.get_or_init(|| Budget::new(most_connections as u64));
     let (turnover, has_most_connections, warned_of_header) = Default::default();
     let server =
         Arc::new(Server { front, tls, stop, turnover, has_most_connections, warned_of_header });
@@ -213,7 +215,7 @@ impl Server {
             {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(response.map(|body| answer.with(body)))
+            Ok::<_, Infallible>(answer.with(response))
         };
         {
             let identifying = Identifying::new(&mut stream, answers.clone());

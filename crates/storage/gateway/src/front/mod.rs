@@ -14,14 +14,13 @@ mod guards;
 mod key_watch;
 mod logging;
 mod metrics;
-mod proxy_protocol;
 mod signature;
 mod unparsed;
 mod write_headers;
 
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -46,15 +45,16 @@ use self::documents::Document;
 use self::form::Form;
 use self::metrics::Metrics;
 use self::signature::Claim;
+use self::unparsed::BusyConnection;
 use crate::admission::Gate;
 use crate::api::{self, Late, Operations};
-use crate::budget::{Share, counted};
+use crate::budget::{Budget, Share, counted};
 use crate::checksum::Claims;
 use crate::config::{AddressRange, GatewayConfig, Limits, MAX_XML_BYTES};
 use crate::data::Backend;
 use crate::error::{bug, slow_down};
 use crate::panics::contain;
-use crate::rates::{PacedBody, Rates};
+use crate::rates::{PacedBody, Rates, Throttle};
 
 pub(crate) const LEASE_PATIENCE: Duration = Duration::from_secs(3);
 /// Requests up to this size are the foreground whose latency paces the sweep (rule 12).
@@ -70,6 +70,8 @@ pub(crate) struct Front {
     keys: KeyClient,
     pub backend: Arc<Backend>,
     gate: Arc<Gate>,
+    /// Those that are busy with a request or its answer, which cannot make way for a new one.
+    connections: OnceLock<Budget>,
     pub rates: Arc<Rates>,
     pub limits: Limits,
     metrics: Metrics,
@@ -90,7 +92,7 @@ impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
         let mut state = self.exchange.lock();
         // The writes that it began may outlast it.
-        state.pass = None;
+        (state.pass, state.connection) = (None, None);
         // Until its body has come, the wait may be the client's own.
         if !state.body_unread {
             self.front.record_wait(&state, self.method, self.started, Duration::ZERO);
@@ -128,6 +130,7 @@ impl Front {
             keys,
             backend,
             gate,
+            connections: OnceLock::new(),
             rates,
             limits,
             metrics,
@@ -155,6 +158,9 @@ impl Front {
             let for_request = state.document_memory.take();
             let counted = self.count_answer(&mut response, &method, tenant, for_request);
             response = counted.map_or_else(render, |()| response);
+        }
+        if let Some(connection) = state.connection.take() {
+            response.extensions_mut().insert(connection);
         }
         let (status, headers) = (response.status(), response.headers_mut());
         cors::amend_answer(headers, &method, state.cors_headers.take());
@@ -219,10 +225,15 @@ impl Front {
         self.member.update_load(|load| load.last_failure = Some((Timestamp::now(), message)));
     }
 
-    async fn admit(&self, tenant: TenantId, exchange: &Exchange) -> S3Result {
+    async fn admit(&self, tenant: TenantId, method: &Method, exchange: &Exchange) -> S3Result {
         let began = Instant::now();
-        let throttle =
-            self.rates.admit(tenant).await.inspect_err(|_| exchange.lock().is_over_rate = true)?;
+        if let Some(connections) = self.connections.get() {
+            let share = connections.try_take(tenant, 1).ok_or_else(slow_down)?;
+            exchange.lock().connection = Some(BusyConnection { _share: share.into() });
+        }
+        let moves_bytes = method == Method::GET || exchange.lock().body_unread;
+        let throttle = self.rates.admit(tenant, moves_bytes).await;
+        let throttle = throttle.inspect_err(|_| exchange.lock().is_over_rate = true)?;
         if throttle.is_some() {
             let mut state = exchange.lock();
             (state.throttle, state.waited_for_client) = (throttle, began.elapsed());
@@ -283,7 +294,7 @@ impl Front {
         exchange.lock().access_key = Some(caller.access_key.0.clone());
         exchange.lock().tenant = Some(caller.tenant);
         exchange.lock().touched = Some(caller.touched.clone());
-        if let Err(refusal) = self.admit(caller.tenant, exchange).await {
+        if let Err(refusal) = self.admit(caller.tenant, &head.method, exchange).await {
             exchange.lock().body_unread &= !self.discard_if_small(&head.headers, body);
             return Err(refusal);
         }
@@ -321,7 +332,11 @@ impl Front {
         if let Some(receipt) = receipt {
             receipt.amend(&mut response);
         }
-        if let Some(caller) = paced_caller {
+        if let Some(caller) = paced_caller.filter(|_| response.status().is_success()) {
+            // All requests of a burst are admitted before the first of their answers is charged.
+            let mut state = exchange.lock();
+            let checked = state.throttle.as_ref().map_or(Ok(()), Throttle::check_bytes);
+            checked.inspect_err(|_| state.is_over_rate = true)?;
             response.extensions_mut().insert(caller);
         }
         Ok(response)

@@ -8,12 +8,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
+use http::Response;
 use hyper::body::{Frame, SizeHint};
-use s3s::{Body, StdError};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use s3s::{Body, HttpResponse, StdError};
+use tokio::io::AsyncWrite;
 
 use super::REQUEST_ID;
 use super::body::request_id_text;
+use crate::budget::Share;
 
 /// Of one connection.
 #[derive(Default)]
@@ -34,9 +36,16 @@ impl Answers {
     }
 }
 
+/// A connection's place in its tenant's share, from the request until the end of the answer.
+#[derive(Clone)]
+pub(super) struct BusyConnection {
+    pub _share: Arc<Share>,
+}
+
 /// A body that counts as open until it is dropped.
 pub(super) struct Answer {
     body: Body,
+    _busy: Option<BusyConnection>,
     answers: Arc<Answers>,
 }
 
@@ -45,12 +54,15 @@ impl Answer {
     pub fn begin(answers: &Arc<Answers>) -> Self {
         answers.open.fetch_add(1, Relaxed);
         answers.are_unflushed.store(true, Relaxed);
-        Self { body: Body::empty(), answers: answers.clone() }
+        Self { body: Body::empty(), _busy: None, answers: answers.clone() }
     }
 
-    pub fn with(mut self, body: Body) -> Self {
-        self.body = body;
-        self
+    pub fn with(mut self, mut response: HttpResponse) -> Response<Self> {
+        self._busy = response.extensions_mut().remove();
+        response.map(|body| {
+            self.body = body;
+            self
+        })
     }
 }
 
@@ -117,24 +129,10 @@ impl<S: AsyncWrite + Unpin> Identifying<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Identifying<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
-    }
-}
+keyfall_net::read_through!(Identifying);
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Identifying<S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
+    keyfall_net::write_as_vectored!();
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,

@@ -11,6 +11,10 @@ use tokio::time::Instant;
 const BURST: Duration = Duration::from_secs(1);
 /// Bodies that share a rate each get a piece about this often.
 const ROUND: Duration = Duration::from_millis(500);
+/// Beyond so many bodies a round takes longer instead, so that the debt shows how many wait.
+const MOST_IN_A_ROUND: f64 = 32.0;
+/// Under a high rate more bodies fit in a round, since each still gets this much.
+const AMPLE_PIECE: f64 = (64 << 10) as f64;
 /// A gateway that has held work back claims this many times its share, so that the share can grow.
 const CLAIMED_WHEN_SHORT: f64 = 2.0;
 /// This part of a rate goes to the gateways evenly, so that none is left with nothing.
@@ -104,7 +108,9 @@ impl Meter {
         self.pay(now);
         self.per_s().map_or(usize::MAX, |per_s| {
             let unused = per_s * BURST.as_secs_f64() - self.debt;
-            unused.max(per_s * ROUND.as_secs_f64() / users as f64).max(1.0) as usize
+            let round = per_s * ROUND.as_secs_f64();
+            let least = (round / MOST_IN_A_ROUND).clamp(1.0, AMPLE_PIECE);
+            unused.max(round / users as f64).max(least) as usize
         })
     }
 

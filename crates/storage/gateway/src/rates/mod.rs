@@ -70,9 +70,21 @@ impl Throttle {
         Self(Arc::new(Mutex::new(Meters { requests: meter(), bytes: meter() })))
     }
 
+    /// Refuses a body whose first bytes would wait too long.
+    pub fn check_bytes(&self) -> S3Result {
+        check_wait(self.0.lock().bytes.wait(Instant::now()))
+    }
+
     /// At least as many as the tenant has requests under way here.
     fn users(&self) -> usize {
         Arc::strong_count(&self.0)
+    }
+}
+
+fn check_wait(wait: Duration) -> S3Result {
+    match wait > PATIENCE {
+        true => Err(s3_error!(SlowDown, "The tenant's rate of requests or bytes is used up.")),
+        false => Ok(()),
     }
 }
 
@@ -109,7 +121,11 @@ impl Rates {
     }
 
     /// Waits briefly for the request's turn, or gives `SlowDown`. `None` if the tenant has no rate.
-    pub async fn admit(self: &Arc<Self>, tenant: TenantId) -> S3Result<Option<Throttle>> {
+    pub async fn admit(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        moves_bytes: bool,
+    ) -> S3Result<Option<Throttle>> {
         if !self.member.view().tenants.get(&tenant).is_some_and(|it| it.quota.limits_rates()) {
             return Ok(None);
         }
@@ -119,11 +135,9 @@ impl Rates {
             let (mut meters, now) = (throttle.0.lock(), Instant::now());
             self.follow_quota(tenant, &mut meters, now);
             let wait = meters.requests.wait(now);
-            if wait.max(meters.bytes.wait(now)) > PATIENCE {
-                return Err(s3_error!(
-                    SlowDown,
-                    "The tenant's rate of requests or bytes is used up."
-                ));
+            check_wait(wait)?;
+            if moves_bytes {
+                check_wait(meters.bytes.wait(now))?;
             }
             meters.requests.charge(1, now);
             wait

@@ -128,6 +128,28 @@ mod tests {
     use super::*;
     use crate::budget::PATIENCE;
 
+    /// For a minute, bodies of each size come six times as fast as the rate allows.
+    #[tokio::test(start_paused = true)]
+    async fn bodies_that_outrun_the_rate_are_refused_and_do_not_pile_up() {
+        for (per_s, bytes) in [(1_000_000, 20_000), (1_000_000, 400_000), (20_000, 1000)] {
+            let (throttle, began) = (Throttle::new(1.0), Instant::now());
+            throttle.0.lock().bytes.set_limit(NonZeroU64::new(per_s), began);
+            let count = (6 * 60 * per_s / bytes) as u32;
+            let download = async |nth: u32| {
+                sleep(Duration::from_mins(1) * nth / count).await;
+                throttle.check_bytes().ok()?;
+                let mut body = Some(Bytes::from(vec![0; bytes as usize]));
+                let (mut pace, users) = (Pace::new(throttle.clone()), throttle.users());
+                let mut source = |_: &mut Context<'_>| Poll::Ready(Ok::<_, ()>(body.take()));
+                while poll_fn(|cx| pace.poll_next(cx, &mut source)).await.unwrap().is_some() {}
+                Some(users)
+            };
+            let users = futures::future::join_all((0..count).map(download)).await;
+            let (served, most) = (users.iter().flatten().count(), users.iter().max().unwrap());
+            assert!(served as u32 >= count / 6 && *most < Some(200), "{served}, {most:?} at once");
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn bodies_take_short_turns_and_together_keep_the_rate() {
         let (throttle, began) = (Throttle::new(1.0), Instant::now());

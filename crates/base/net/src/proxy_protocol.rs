@@ -7,17 +7,28 @@ use proxy_header::{Error, ParseConfig, ProxyHeader};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
+const VERSION_1: &[u8] = b"PROXY ";
 const VERSION_2: &[u8] = b"\r\n\r\n\0\r\nQUIT\n";
 
 /// Takes no byte. A header that arrives in smaller pieces than its signature is missed.
-pub(super) async fn begins_with_header(stream: &TcpStream) -> io::Result<bool> {
+pub async fn begins_with_header(stream: &TcpStream) -> io::Result<bool> {
     let mut start = [0; VERSION_2.len()];
     stream.peek(&mut start).await?;
-    Ok(start == VERSION_2 || start.starts_with(b"PROXY "))
+    Ok(start == VERSION_2 || start.starts_with(VERSION_1))
+}
+
+/// For a TLS port that has no use for the client's address. No TLS record begins as a header does.
+pub async fn skip_any_header(stream: &mut TcpStream) -> io::Result<()> {
+    let mut first = [0];
+    stream.peek(&mut first).await?;
+    if [VERSION_2[0], VERSION_1[0]].contains(&first[0]) {
+        read_client(stream).await?;
+    }
+    Ok(())
 }
 
 /// Takes the header from the stream, and no byte after it. A balancer's own check names no client.
-pub(super) async fn read_client(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
+pub async fn read_client(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
     let config = ParseConfig { include_tlvs: false, ..ParseConfig::default() };
     let (mut seen, mut peeked) = (Vec::new(), [0; 512]);
     loop {

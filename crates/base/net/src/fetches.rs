@@ -1,0 +1,145 @@
+//! Lets those who miss the same entry of a cache share one fetch, and its failure too.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+/// Longer than a failover takes.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// Each waiter holds a request and its buffers, which sound entries' readers need.
+const MOST_WAITERS_WHILE_STUCK: usize = 32;
+
+pub struct Fetches<K, E>(Mutex<HashMap<K, Waiters<E>>>);
+
+struct Waiters<E> {
+    since: Instant,
+    count: usize,
+    /// The latest, and when its fetch began.
+    failure: Failure<E>,
+}
+
+type Failure<E> = Arc<watch::Sender<Option<(Instant, E)>>>;
+
+struct Waiter<'a, K: Hash + Eq, E> {
+    fetches: &'a Fetches<K, E>,
+    key: &'a K,
+    failure: Failure<E>,
+}
+
+impl<K, E> Default for Fetches<K, E> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
+    /// A fetch takes up to `limit`. One that began before this call may fail for a cause that has
+    /// passed, so the caller then waits for a second. The error is `None` if no fetch has ended in time.
+    pub async fn get<V: Clone>(
+        &self,
+        cache: &Cache<K, V, impl Weighter<K, V> + Clone>,
+        key: &K,
+        limit: Duration,
+        fetch: impl Future<Output = Result<V, E>>,
+    ) -> Result<V, Option<E>> {
+        if let Some(value) = cache.get(key) {
+            return Ok(value);
+        }
+        let (came, waiter) = (Instant::now(), self.join(key)?);
+        let fetch = async {
+            let began = Instant::now();
+            let tell = |error: &E| _ = waiter.failure.send_replace(Some((began, error.clone())));
+            fetch.await.inspect_err(tell)
+        };
+        let mut failures = waiter.failure.subscribe();
+        let failure = async {
+            let is_fresh = |it: &Option<(Instant, E)>| it.as_ref().is_some_and(|it| it.0 >= came);
+            Some(failures.wait_for(is_fresh).await.ok()?.as_ref()?.1.clone())
+        };
+        let value = pin!(cache.get_or_insert_async(key, fetch));
+        tokio::select! {
+            biased;
+            failure = failure => Err(failure),
+            value = timeout(limit * 2, value) => value.map_or(Err(None), |it| it.map_err(Some)),
+        }
+    }
+
+    fn join<'a>(&'a self, key: &'a K) -> Result<Waiter<'a, K, E>, Option<E>> {
+        let mut all = self.0.lock();
+        let first = || Waiters { since: Instant::now(), count: 0, failure: Arc::default() };
+        let waiters = all.entry(key.clone()).or_insert_with(first);
+        if waiters.count >= MOST_WAITERS_WHILE_STUCK && waiters.since.elapsed() >= STUCK_AFTER {
+            return Err(waiters.failure.borrow().as_ref().map(|(_, error)| error.clone()));
+        }
+        waiters.count += 1;
+        Ok(Waiter { fetches: self, key, failure: waiters.failure.clone() })
+    }
+}
+
+impl<K: Hash + Eq, E> Drop for Waiter<'_, K, E> {
+    fn drop(&mut self) {
+        let mut all = self.fetches.0.lock();
+        let waiters = all.get_mut(self.key).expect("it stays while any waits");
+        waiters.count -= 1;
+        if waiters.count == 0 {
+            all.remove(self.key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_secs(20);
+
+    /// A reader comes every 10 ms for a minute. A fetch that begins before `mended` fails after
+    /// `failing`. Returns each reader's arrival, wait and success.
+    async fn readers(failing: Duration, mended: Duration) -> Vec<(Duration, Duration, bool)> {
+        let (fetches, cache, began) = (Fetches::default(), Cache::new(8), Instant::now());
+        let read = async |nth: u32| {
+            sleep(Duration::from_millis(10) * nth).await;
+            let fetch = async {
+                if began.elapsed() < mended {
+                    sleep(failing).await;
+                    return Err(());
+                }
+                Ok(())
+            };
+            let came = began.elapsed();
+            let is_read = fetches.get(&cache, &0, LIMIT, fetch).await.is_ok();
+            (came, began.elapsed() - came, is_read)
+        };
+        let readers = join_all((0..6000).map(read)).await;
+        assert!(fetches.0.lock().is_empty());
+        readers
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn readers_of_what_is_lost_wait_for_two_fetches_at_most_and_do_not_pile_up() {
+        for failing in [Duration::from_secs(2), LIMIT] {
+            let readers = readers(failing, Duration::MAX).await;
+            assert!(readers.iter().all(|(_, waited, is_read)| *waited <= failing * 2 && !is_read));
+            let then = Duration::from_secs(55);
+            let waiting = readers.iter().filter(|it| (it.0..it.0 + it.1).contains(&then)).count();
+            assert!((1..=MOST_WAITERS_WHILE_STUCK).contains(&waiting), "{waiting}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_fault_fails_only_the_reader_whose_fetch_met_it() {
+        let readers = readers(Duration::from_secs(2), Duration::from_secs(1)).await;
+        assert!(readers.iter().all(|(came, _, is_read)| *is_read != came.is_zero()));
+    }
+}
