@@ -12,7 +12,9 @@ pub(crate) fn refused(refusal: Refusal) -> S3Error {
     let code = match refusal {
         Refusal::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         Refusal::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
-        Refusal::BucketChanging | Refusal::VersioningChanged => S3ErrorCode::OperationAborted,
+        Refusal::BucketChanging | Refusal::Announced(_) | Refusal::VersioningChanged => {
+            S3ErrorCode::OperationAborted
+        }
         Refusal::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
         Refusal::ChangedByClient => {
             return custom(

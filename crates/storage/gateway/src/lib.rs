@@ -77,6 +77,7 @@ impl Gateway {
             region: config.region.clone(),
             chunk_bytes: config.chunk_bytes,
             unsettled: Default::default(),
+            walks: Default::default(),
             key_uses: Default::default(),
             lifecycles: data::Lifecycles::new(config.lifecycle_day)?,
         });

@@ -3,6 +3,9 @@
 //! The home row decides each change and gives it an epoch. A gateway then installs the new state
 //! on the bucket's ranges, one after another, and reports back. Every step can be repeated, so any
 //! gateway can finish what another left. Writes consult only their own range's copy.
+//!
+//! A change of versioning or locks is first announced to every range in that way. Writes then
+//! consult the home too, so the change has one moment: that in which the home takes the next epoch.
 
 use bytes::Bytes;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
@@ -10,8 +13,8 @@ use keyfall_proto::catalog::{ObjectName, Position, Span};
 use crate::rows::{decode, load, name_of, remove_some, scan_span, store};
 use crate::{
     Author, BucketConfig, BucketName, BucketState, Clock, Home, HomeChange, Installed, Lifecycle,
-    Phase, Refusal, Reply, Rows, RowsMut, Table, Versioning, client_changes, reconciling, settings,
-    uploads,
+    ObjectChange, Phase, Refusal, Reply, Rows, RowsMut, Table, Versioning, client_changes,
+    reconciling, settings, uploads,
 };
 
 pub(crate) fn home(rows: &dyn Rows, bucket: &BucketName) -> Result<Home, Refusal> {
@@ -30,7 +33,8 @@ pub fn unfinished_buckets(rows: &dyn Rows, bounds: &Span) -> Vec<BucketName> {
 pub fn buckets_with_lifecycle(rows: &dyn Rows, bounds: &Span) -> Vec<(BucketName, u64)> {
     let with_rules = |(key, state): (Bytes, Bytes)| {
         let state = Some(decode::<BucketState>(&state))
-            .filter(|it| it.phase == Phase::Open && !it.config.is_importing)?;
+            .filter(|it| it.phase == Phase::Open && !it.config.is_importing)
+            .filter(|it| it.config.announced.is_none())?;
         state.config.lifecycle.map(|epoch| (BucketName::of(&name_of(&key).0), epoch))
     };
     scan_span(rows, Table::Buckets, bounds).filter_map(with_rules).collect()
@@ -49,6 +53,18 @@ pub(crate) fn change_home(
         }
         (home, HomeChange::Authored((author, change))) => {
             return change_home_as(rows, clock, bucket, home, author, *change);
+        }
+        (before, HomeChange::Announced(change)) => {
+            let answer = change_home(rows, clock, bucket, *change)?;
+            let Some((before, mut home)) = before.zip(load::<Home>(rows, Table::Homes, &key))
+            else {
+                return Ok(answer);
+            };
+            let (old, new) = (before.state.config.protection(), home.state.config.protection());
+            if old != new {
+                home.state.config = home.state.config.with(old, Some(new));
+            }
+            home
         }
         (Some(home), change) => {
             let home = next_home(home, &change, clock)?;
@@ -125,9 +141,10 @@ fn change_home_as(
 fn next_home(mut home: Home, change: &HomeChange, clock: Clock) -> Result<Home, Refusal> {
     let BucketState { epoch: current, mut phase, mut config } = home.state;
     match *change {
-        HomeChange::Installed { epoch } if epoch == current => match phase {
-            Phase::Closed => phase = Phase::Gone,
-            Phase::Open | Phase::Gone => home.installed = true,
+        HomeChange::Installed { epoch } if epoch == current => match (phase, config.announced) {
+            (Phase::Closed, _) => phase = Phase::Gone,
+            (Phase::Open, Some(next)) => config = config.with(next, None),
+            (Phase::Open | Phase::Gone, _) => home.installed = true,
         },
         HomeChange::NotEmpty { epoch } if epoch == current && phase == Phase::Closed => {
             phase = Phase::Open;
@@ -135,7 +152,8 @@ fn next_home(mut home: Home, change: &HomeChange, clock: Clock) -> Result<Home, 
         HomeChange::Installed { .. }
         | HomeChange::NotEmpty { .. }
         | HomeChange::Adopt(_)
-        | HomeChange::Authored(_) => {}
+        | HomeChange::Authored(_)
+        | HomeChange::Announced(_) => {}
         _ if !home.installed => return Err(Refusal::BucketChanging),
         HomeChange::Create { .. } => return Err(Refusal::BucketExists),
         HomeChange::SetVersioning { enabled: true } => config.versioning = Versioning::Enabled,
@@ -226,13 +244,28 @@ pub(crate) fn config_for_read(
     Ok(state_for_read(rows, bounds, &BucketName::of(name))?.config)
 }
 
-pub(crate) fn config_for_write(
+pub(crate) fn state_for_write(
     rows: &dyn Rows,
     bounds: &Span,
     name: &ObjectName,
-) -> Result<BucketConfig, Refusal> {
+    change: &mut ObjectChange,
+) -> Result<BucketState, Refusal> {
     let state = state_for_read(rows, bounds, &BucketName::of(name))?;
-    (state.phase == Phase::Open).then_some(state.config).ok_or(Refusal::BucketChanging)
+    if state.phase != Phase::Open {
+        return Err(Refusal::BucketChanging);
+    }
+    let may_be_behind = state.config.announced.is_some()
+        && change.commit_mut().is_some_and(|commit| commit.home_epoch != Some(state.epoch));
+    if may_be_behind { Err(Refusal::Announced(state.epoch)) } else { Ok(state) }
+}
+
+/// A change that makes no version depends on the announcement only for whether it may set a lock.
+pub(crate) fn unless_announced(refusal: Refusal, state: &BucketState) -> Refusal {
+    let may_lock_soon = state.config.announced.is_some_and(|next| next.object_lock);
+    match refusal {
+        Refusal::LockNotEnabled if may_lock_soon => Refusal::Announced(state.epoch),
+        refusal => refusal,
+    }
 }
 
 /// Gives the half that starts at `at` its own copy of the state of the bucket that is cut there.
@@ -245,10 +278,19 @@ pub fn prepare_split(rows: &mut dyn RowsMut, bounds: &Span, at: &Position) {
 }
 
 /// Undoes [`prepare_split`], once `bounds` has grown past `at`. A change of the bucket reaches the
-/// left half first, and looks at all of a range's rows when it arrives for the right one.
+/// left half first, and looks at all of a range's rows when it arrives for the right one. Only a
+/// write brings an announced state out of turn, and no later write of its key may undo that.
 pub fn finish_merge(rows: &mut dyn RowsMut, bounds: &Span, at: &Position) {
     let cut = ObjectName::from_row(&at.0).map(|(name, _)| BucketName::of(&name));
-    if cut.is_some_and(|bucket| copy_key(bounds, &bucket) != *at) {
-        rows.delete(Table::Buckets, &at.0);
+    let Some(first) = cut.map(|bucket| copy_key(bounds, &bucket)).filter(|it| it != at) else {
+        return;
+    };
+    let [left, right] = [&first, at].map(|it| load::<BucketState>(rows, Table::Buckets, &it.0));
+    if let Some((left, right)) = left.zip(right)
+        && left.config.announced.is_some()
+        && right.epoch == left.epoch + 1
+    {
+        store(rows, Table::Buckets, first.0.to_vec(), &right);
     }
+    rows.delete(Table::Buckets, &at.0);
 }

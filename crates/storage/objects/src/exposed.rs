@@ -61,13 +61,7 @@ impl ObjectChange {
     /// Has a change that may remove a version name `exposure`, unless it names one as recent. Returns
     /// whether that altered it.
     pub fn note_exposure(&mut self, exposure: Option<&Exposure>) -> bool {
-        let commit = match self {
-            Self::Put { commit, .. }
-            | Self::Delete { commit, .. }
-            | Self::CompleteUpload { commit, .. } => commit,
-            Self::Expire(expiry) => &mut expiry.commit,
-            _ => return false,
-        };
+        let Some(commit) = self.commit_mut() else { return false };
         let is_newer =
             exposure.map(Exposure::recency) > commit.exposure.as_ref().map(Exposure::recency);
         if is_newer {

@@ -52,9 +52,11 @@ pub fn apply(
         Command::Install { bucket, state, .. } => {
             Ok(buckets::install(rows, bounds, clock, &bucket, &state).into())
         }
-        Command::Object(name, change) => {
-            let config = buckets::config_for_write(rows, bounds, &name)?;
-            writes::Writer::new(rows, clock, surveyed, &config, &name).apply(change)
+        Command::Object(name, mut change) => {
+            let state = buckets::state_for_write(rows, bounds, &name, &mut change)?;
+            let reply =
+                writes::Writer::new(rows, clock, surveyed, &state.config, &name).apply(change);
+            reply.map_err(|refusal| buckets::unless_announced(refusal, &state))
         }
         Command::Discard(name, written) => {
             extents::discard(rows, &name.position(), written, clock.release_time());

@@ -176,7 +176,7 @@ impl Caller {
         self,
         request: S3Request<HeadBucketInput>,
     ) -> Reply<HeadBucketOutput> {
-        let home = self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        let home = self.backend.check_bucket(&self.bucket(&request.input.bucket)).await?;
         let bucket_region = Some(self.backend.region.clone());
         let output = HeadBucketOutput { bucket_region, ..Default::default() };
         Ok(S3Response::with_headers(output, importing_header(&home)))
@@ -197,7 +197,7 @@ impl Caller {
         self,
         request: S3Request<GetBucketLocationInput>,
     ) -> Reply<GetBucketLocationOutput> {
-        self.backend.home(&self.bucket(&request.input.bucket)).await?;
+        self.backend.check_bucket(&self.bucket(&request.input.bucket)).await?;
         let region = Some(self.backend.region.clone()).filter(|region| region != CLASSIC_REGION);
         Ok(S3Response::new(GetBucketLocationOutput { location_constraint: region.map(Into::into) }))
     }

@@ -98,7 +98,7 @@ impl Caller {
             attributes.tags.clone_from(&copied.tags);
         }
         if source.name.bucket != name.bucket {
-            self.backend.home(&self.bucket(&name.bucket)).await?;
+            self.backend.check_bucket(&self.bucket(&name.bucket)).await?;
         }
         let asked =
             input.checksum_algorithm.map(|name| checksum::parse(name.as_str())).transpose()?;

@@ -55,7 +55,7 @@ impl Caller {
         if delete.objects.len() > MAX_PAGE as usize {
             return Err(s3_error!(MalformedXML, "One request deletes at most {MAX_PAGE} keys."));
         }
-        self.backend.home(&self.bucket(&bucket)).await?;
+        self.backend.check_bucket(&self.bucket(&bucket)).await?;
         let mut outcomes = stream::iter(delete.objects)
             .map(|mut target| async {
                 // Some clients send the element for every key.

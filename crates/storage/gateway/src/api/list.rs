@@ -149,7 +149,7 @@ impl Caller {
         };
         let marker = marker.filter(|key| !key.is_empty());
         if size == 0 || marker.is_some_and(|key| !listing.skip_past(key, id_marker)) {
-            self.backend.home(&listing.bucket).await?;
+            self.backend.check_bucket(&listing.bucket).await?;
             return Ok(Page {
                 size: size.into(),
                 entries: Vec::new(),

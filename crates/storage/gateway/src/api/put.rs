@@ -62,7 +62,7 @@ impl Caller {
         let attributes = attributes::from_headers(&headers, &self)?;
         if offered.size > MAX_CHUNK_BYTES as u64 {
             // Worth a call, to save the client a long upload to no bucket.
-            Box::pin(self.backend.home(&self.bucket(&input.bucket))).await?;
+            Box::pin(self.backend.check_bucket(&self.bucket(&input.bucket))).await?;
         }
         let named = text_header(&headers, "x-amz-sdk-checksum-algorithm")
             .or(text_header(&headers, checksum::ALGORITHM_HEADER))

@@ -1,16 +1,23 @@
 //! Carries a bucket's changes from its home row to its ranges.
 
+use std::time::Duration;
+
 use keyfall_catalog::{CatalogError, Warrant};
+use keyfall_net::Fetches;
 use keyfall_objects::{
     BucketName, BucketState, Command, Entry, Home, HomeChange, Installed, Item, Phase, Query,
     Refusal,
 };
 use keyfall_proto::catalog::Position;
-use keyfall_types::TenantId;
+use keyfall_types::{FormatVersion, TenantId};
+use quick_cache::sync::Cache;
 use s3s::{S3Result, s3_error};
 
 use super::{BUCKET_RETRIES, Backend, Failure, activity};
 use crate::error::{refused, unavailable};
+
+/// Each of its calls has a deadline of its own.
+const LONGEST_WALK: Duration = Duration::from_hours(1);
 
 fn found(home: Result<Home, Failure>) -> Result<Option<Home>, Failure> {
     match home {
@@ -25,7 +32,59 @@ fn unfinished(_: Failure) -> Failure {
     Failure::Unknown(s3_error!(ServiceUnavailable, "{message}"))
 }
 
+/// The walks through buckets' ranges that are under way, by bucket and epoch.
+pub(crate) struct Walks {
+    /// An entry lasts only until those who waited for it have it, since a rebuild can undo a walk.
+    ended: Cache<(Position, u64), Option<Home>>,
+    running: Fetches<(Position, u64), ()>,
+}
+
+impl Default for Walks {
+    fn default() -> Self {
+        Self { ended: Cache::new(64), running: Fetches::default() }
+    }
+}
+
 impl Backend {
+    /// The home of a bucket that exists. Unlike [`Self::home`], it waits for no change of a setting.
+    pub async fn check_bucket(&self, bucket: &BucketName) -> Result<Home, Failure> {
+        let home = self.read_range(Query::Home(bucket.clone())).await?;
+        self.finish_deletion(bucket, home).await?.ok_or(Failure::Refused(Refusal::NoSuchBucket))
+    }
+
+    async fn finish_deletion(
+        &self,
+        bucket: &BucketName,
+        home: Home,
+    ) -> Result<Option<Home>, Failure> {
+        match home.state.phase {
+            Phase::Open => Ok(Some(home)),
+            Phase::Closed | Phase::Gone => self.finish_change(bucket, home).await,
+        }
+    }
+
+    /// Prepares a command to be sent again, whose range has announced the epoch after `epoch`.
+    pub(super) async fn follow_announcement(
+        &self,
+        bucket: &BucketName,
+        epoch: u64,
+        command: &mut Command,
+    ) -> Result<(), Failure> {
+        let Home { state, .. } = self.read_range(Query::Home(bucket.clone())).await?;
+        if state.epoch == epoch + 1 {
+            let install =
+                Command::Install { bucket: bucket.clone(), at: command.position(), state };
+            self.write::<Installed>(install).await?;
+        } else if let Command::Object(_, change) = command
+            && state.epoch == epoch
+        {
+            // A change with no commit, or one that had asked already, was refused for its lock.
+            let commit = change.commit_mut().filter(|it| it.home_epoch != Some(epoch));
+            commit.ok_or(Failure::Refused(Refusal::LockNotEnabled))?.home_epoch = Some(epoch);
+        }
+        Ok(())
+    }
+
     /// The home of a bucket that exists, with no change half made.
     pub async fn home(&self, bucket: &BucketName) -> Result<Home, Failure> {
         let home = self.read_range(Query::Home(bucket.clone())).await?;
@@ -37,12 +96,15 @@ impl Backend {
         &self,
         warrant: Warrant,
         bucket: &BucketName,
-        change: HomeChange,
+        mut change: HomeChange,
     ) -> Result<(), Failure> {
         let is_for_ranges = matches!(
             change.without_author(),
             HomeChange::SetVersioning { .. } | HomeChange::SetObjectLock(_)
         );
+        if is_for_ranges && self.member.view().format >= FormatVersion::V8 {
+            change = HomeChange::Announced(change.into());
+        }
         let unreported = self.report_later(bucket.tenant, || activity::of_bucket(bucket, &change));
         let home = self.write_in(warrant, bucket, Command::Home(bucket.clone(), change)).await;
         if let Some(unreported) = unreported
@@ -55,7 +117,12 @@ impl Backend {
         if home.installed && is_for_ranges {
             self.install(bucket, home.state).await.map_err(unfinished)?;
         }
-        self.finish(bucket, home).await.map(drop).map_err(unfinished)
+        let last_epoch = home.state.epoch + u64::from(home.state.config.announced.is_some());
+        let next = self.finish(bucket, home).await.map_err(unfinished)?;
+        if let Some(home) = next.filter(|it| it.state.epoch == last_epoch) {
+            self.finish(bucket, home).await.map_err(unfinished)?;
+        }
+        Ok(())
     }
 
     /// False if the bucket was not empty.
@@ -106,7 +173,7 @@ impl Backend {
         for Entry { name, item } in self.gather(from, limit, query).await? {
             if let Item::Bucket(home) = item {
                 let bucket = BucketName { tenant, name };
-                let home = self.finish_change(&bucket, home).await?;
+                let home = self.finish_deletion(&bucket, home).await?;
                 homes.push((bucket.name, home));
             }
         }
@@ -129,7 +196,21 @@ impl Backend {
     }
 
     /// Installs the home's state, and returns the home once every range has that, or it has a later one.
-    async fn finish(&self, bucket: &BucketName, mut home: Home) -> Result<Option<Home>, Failure> {
+    /// This gateway's requests share one walk.
+    async fn finish(&self, bucket: &BucketName, home: Home) -> Result<Option<Home>, Failure> {
+        if home.installed {
+            return Ok(Some(home));
+        }
+        let (key, mut failure) = ((bucket.home(), home.state.epoch), None);
+        let walk = async { self.walk(bucket, home).await.map_err(|own| failure = Some(own)) };
+        let Walks { ended, running } = &self.walks;
+        let home = Box::pin(running.get(ended, &key, LONGEST_WALK, walk)).await;
+        ended.remove(&key);
+        let of_another = || Failure::Unknown(unavailable("catalog", "a bucket is being changed"));
+        home.map_err(|_| failure.unwrap_or_else(of_another))
+    }
+
+    async fn walk(&self, bucket: &BucketName, mut home: Home) -> Result<Option<Home>, Failure> {
         let state = home.state;
         for _ in 0..BUCKET_RETRIES {
             if home.installed || home.state != state {

@@ -49,6 +49,7 @@ pub(crate) struct Backend {
     pub key_uses: key_uses::KeyUses,
     pub lifecycles: Lifecycles,
     pub unsettled: activity::Unsettled,
+    pub walks: buckets::Walks,
 }
 
 /// The memory that storing a body of this size holds at most.
@@ -131,6 +132,9 @@ impl Backend {
                         Ok(_) | Err(Failure::Refused(_)) => {}
                         Err(unknown) => return Err(unknown),
                     }
+                }
+                Err(Failure::Refused(Refusal::Announced(epoch))) => {
+                    Box::pin(self.follow_announcement(bucket, epoch, &mut command)).await?;
                 }
                 Err(Failure::Refused(Refusal::NoSuchBucket))
                     if matches!(command, Command::Object(..)) =>

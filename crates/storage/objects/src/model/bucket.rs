@@ -63,6 +63,31 @@ pub struct BucketConfig {
     #[serde(default, with = "keyfall_types::since_v7")]
     #[serde(skip_serializing_if = "keyfall_types::is_default_before_v7")]
     pub is_importing: bool,
+    /// The next epoch has these. The home turns to it once every range has been told, and from then
+    /// on a range that still has this state is behind. So a write must ask the home first.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v8")]
+    pub announced: Option<Protection>,
+}
+
+/// The settings that change for all of a bucket's keys at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protection {
+    pub versioning: Versioning,
+    pub object_lock: bool,
+    pub default_retention: Option<DefaultRetention>,
+}
+
+impl BucketConfig {
+    pub(crate) fn protection(self) -> Protection {
+        let Self { versioning, object_lock, default_retention, .. } = self;
+        Protection { versioning, object_lock, default_retention }
+    }
+
+    pub(crate) fn with(self, protection: Protection, announced: Option<Protection>) -> Self {
+        let Protection { versioning, object_lock, default_retention } = protection;
+        Self { versioning, object_lock, default_retention, announced, ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

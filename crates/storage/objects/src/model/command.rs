@@ -86,6 +86,10 @@ pub enum HomeChange {
     SetPublicAccessBlock(Option<crate::PublicAccessBlock>),
     #[serde(with = "keyfall_types::only_v7")]
     SetOwnershipControls(bool),
+    /// What that changes of the bucket's [`crate::Protection`] takes two epochs, and the first only
+    /// [announces](crate::BucketConfig::announced) it.
+    #[serde(with = "keyfall_types::only_v8")]
+    Announced(Box<HomeChange>),
 }
 
 impl HomeChange {
@@ -94,7 +98,10 @@ impl HomeChange {
     }
 
     pub fn without_author(&self) -> &Self {
-        if let Self::Authored((_, change)) = self { change } else { self }
+        match self {
+            Self::Authored((_, change)) | Self::Announced(change) => change.without_author(),
+            change => change,
+        }
     }
 }
 
@@ -147,18 +154,26 @@ pub enum ObjectChange {
 }
 
 impl ObjectChange {
-    /// `None` if the change names none.
-    pub(crate) fn author_mut(&mut self) -> Option<&mut Author> {
+    /// `None` if the change neither makes nor removes a version.
+    pub fn commit_mut(&mut self) -> Option<&mut Commit> {
         match self {
             Self::Put { commit, .. }
             | Self::Delete { commit, .. }
-            | Self::CompleteUpload { commit, .. } => Some(&mut commit.author),
-            Self::Amend { author, .. } => Some(author),
-            Self::Expire(expiry) => Some(&mut expiry.commit.author),
-            Self::StartUpload { .. }
+            | Self::CompleteUpload { commit, .. } => Some(commit),
+            Self::Expire(expiry) => Some(&mut expiry.commit),
+            Self::Amend { .. }
+            | Self::StartUpload { .. }
             | Self::PutPart { .. }
             | Self::AbortUpload(_)
             | Self::AllowDelete(_) => None,
+        }
+    }
+
+    /// `None` if the change names none.
+    pub(crate) fn author_mut(&mut self) -> Option<&mut Author> {
+        match self {
+            Self::Amend { author, .. } => Some(author),
+            change => Some(&mut change.commit_mut()?.author),
         }
     }
 }
@@ -257,6 +272,9 @@ pub struct Commit {
     /// See [`crate::Version::replaced`].
     #[serde(default, with = "keyfall_types::since_v8")]
     pub doubts_imported_births: bool,
+    /// The bucket's home was still at this epoch after the request had begun. See [`Refusal::Announced`].
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub home_epoch: Option<u64>,
 }
 
 /// Who makes a change, which matters to later imports.

@@ -59,6 +59,11 @@ pub enum Refusal {
     DefaultRetentionTooLong,
     #[error("The upload's retention is longer than the operator allows.")]
     RetentionTooLong,
+    /// The range's state has this epoch, and announces another. If the home has turned to that,
+    /// install it on this range. If not, say so in [`crate::Commit::home_epoch`].
+    #[error("The bucket is being changed. Try again.")]
+    #[serde(with = "keyfall_types::only_v8")]
+    Announced(u64),
 }
 
 macro_rules! answers {

@@ -57,6 +57,68 @@ fn an_interrupted_change_is_finished_before_the_next_starts() {
     );
 }
 
+fn announce(ranges: &mut Ranges, change: HomeChange) -> BucketState {
+    ranges.tell_home(HomeChange::Announced(change.into())).unwrap().state
+}
+
+/// Takes the state to every range, and returns what the home then has.
+fn tell_both_ranges(ranges: &mut Ranges, state: BucketState) -> BucketState {
+    ranges.install(name("").position(), state);
+    assert_eq!(ranges.install(name("m").position(), state), Installed::Everywhere);
+    ranges.tell_home(HomeChange::Installed { epoch: state.epoch }).unwrap().state
+}
+
+fn put_as_of(ranges: &mut Ranges, key: &str, epoch: u64) -> Result<bool, Refusal> {
+    let (body, commit) =
+        (ranges.body(&[10]), Commit { home_epoch: Some(epoch), ..ranges.commit() });
+    let put = ObjectChange::Put { body, attributes: Attributes::default(), commit };
+    ranges.change(key, put).map(|changed| changed.version.is_some())
+}
+
+#[test]
+fn an_announced_range_takes_only_writes_that_have_asked_the_home() {
+    let mut ranges = in_two_ranges();
+    let announced = announce(&mut ranges, HomeChange::SetVersioning { enabled: true });
+    assert_eq!(announced.config.versioning, Versioning::Never);
+    let next = tell_both_ranges(&mut ranges, announced);
+    assert_eq!((next.config.versioning, next.config.announced), (Versioning::Enabled, None));
+    ranges.split("f");
+    for key in ["a", "g", "z"] {
+        let refusal = Refusal::Announced(announced.epoch);
+        assert_eq!(ranges.put(key, Lock::default()), Err(refusal.clone()));
+        assert_eq!(put_as_of(&mut ranges, key, announced.epoch - 1), Err(refusal));
+        assert_eq!(put_as_of(&mut ranges, key, announced.epoch), Ok(false));
+    }
+    ranges.finish_change();
+    assert_eq!(put_as_of(&mut ranges, "z", announced.epoch), Ok(true));
+}
+
+#[test]
+fn a_merge_lets_no_late_write_replace_a_version_under_the_earlier_setting() {
+    let mut ranges = in_two_ranges();
+    let announced = announce(&mut ranges, HomeChange::SetVersioning { enabled: true });
+    let next = tell_both_ranges(&mut ranges, announced);
+    ranges.install(name("z").position(), next);
+    let version = ranges.put("z", Lock::default()).unwrap().version;
+    ranges.merge("z");
+    assert_eq!(put_as_of(&mut ranges, "z", announced.epoch), Ok(true));
+    ranges.find("z", version, Wanted::Nothing).unwrap();
+}
+
+#[test]
+fn a_lock_is_not_refused_by_a_range_that_may_be_behind_the_home() {
+    let mut ranges = in_two_ranges();
+    ranges.change_bucket(HomeChange::SetVersioning { enabled: true }).unwrap();
+    ranges.put("z", Lock::default()).unwrap();
+    let announced = announce(&mut ranges, HomeChange::SetObjectLock(None));
+    tell_both_ranges(&mut ranges, announced);
+    let (amendment, author) = (Amendment::LegalHold(true), Author::Client);
+    let hold = ObjectChange::Amend { version: None, amendment, author, knows_reimports: true };
+    assert_eq!(ranges.change("z", hold.clone()), Err(Refusal::Announced(announced.epoch)));
+    ranges.finish_change();
+    ranges.change("z", hold).unwrap();
+}
+
 #[test]
 fn a_late_installation_neither_revives_a_bucket_nor_harms_its_successor() {
     let mut ranges = in_two_ranges();

@@ -56,6 +56,22 @@ impl Ranges {
         }
     }
 
+    /// Joins the range that has `key` to the one before it, if there is one.
+    pub fn merge(&mut self, key: &str) {
+        let index = self.index(&name(key).position());
+        if index > 0 {
+            let (right, right_rows) = self.all.remove(index);
+            let (span, rows) = &mut self.all[index - 1];
+            for table in Table::ALL {
+                for (key, value) in right_rows.scan(table, &[], None) {
+                    rows.put(table, key.to_vec(), value.to_vec());
+                }
+            }
+            span.end = right.end;
+            finish_merge(rows, span, &right.start);
+        }
+    }
+
     pub fn write(&mut self, command: Command) -> Reply {
         let index = self.index(&command.position());
         let (span, rows) = &mut self.all[index];

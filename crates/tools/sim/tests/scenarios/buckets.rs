@@ -1,5 +1,6 @@
 //! A change of a bucket whose request stalls or is dropped, while other clients go on.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use keyfall_objects::{
@@ -18,6 +19,9 @@ use crate::scene::{Scene, name, tenant};
 const SLOW: usize = 2;
 /// Longer than a deletion takes, so that its node stalls after each of its steps in turn.
 const STALLS_AFTER_TICKS: std::ops::Range<u32> = 0..60;
+const LONG_RETENTION: &str = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>\
+    <Rule><DefaultRetention><Mode>COMPLIANCE</Mode><Days>9999</Days></DefaultRetention></Rule>\
+    </ObjectLockConfiguration>";
 
 async fn send(scene: &Scene, node: usize, request: Request) -> Result<Answer, Failure> {
     scene.clients.send(&scene.nodes[node].storage().unwrap(), tenant(), request).await
@@ -108,10 +112,8 @@ fn a_change_that_took_effect_is_not_refused_because_others_follow() {
     simulate(async {
         let scene = Scene::of(3).await;
         let lock = |method| Request::new(method, LOCKED_BUCKET, "").query("object-lock", "");
-        let rule = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>\
-            <DefaultRetention><Mode>COMPLIANCE</Mode><Days>9999</Days></DefaultRetention></Rule>\
-            </ObjectLockConfiguration>";
-        let mut change = Box::pin(send(&scene, SLOW, lock(Method::PUT).digested_body(rule)));
+        let mut change =
+            Box::pin(send(&scene, SLOW, lock(Method::PUT).digested_body(LONG_RETENTION)));
         let mut has_applied = false;
         for days in 1.. {
             scene.nodes[SLOW].thaw();
@@ -221,25 +223,93 @@ fn a_change_whose_request_was_dropped_ends_unasked() {
     });
 }
 
-#[test]
-#[should_panic = "open bug: bucket-exists-in-part"]
-fn versioning_begins_for_all_of_a_buckets_keys_at_once() {
-    simulate(async {
-        let mut shape = Shape::of(3);
-        shape.settings.range_split_bytes = 16 << 10;
-        let scene = Scene::shaped(shape).await;
-        let put = |key: &str| {
-            send(&scene, 0, request(Method::PUT, &name(PLAIN_BUCKET, key)).digested_body(""))
-        };
-        for number in 0..60 {
-            put(&format!("m{number:0>900}")).await.unwrap();
+async fn put_empty(scene: &Scene, node: usize, key: &str) -> Answer {
+    send(scene, node, request(Method::PUT, &name(PLAIN_BUCKET, key)).digested_body(""))
+        .await
+        .unwrap()
+}
+
+/// The keys `a` and `z` of the plain bucket are in its first and last ranges.
+async fn with_many_ranges() -> Scene {
+    let mut shape = Shape::of(3);
+    shape.settings.range_split_bytes = 16 << 10;
+    let scene = Scene::shaped(shape).await;
+    for number in 0..60 {
+        put_empty(&scene, 0, &format!("m{number:0>900}")).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    scene
+}
+
+fn configuration(method: Method, of: &'static str) -> Request {
+    Request::new(method, PLAIN_BUCKET, "").query(of, "")
+}
+
+/// Clients write to the first and the last range by turns while the change runs. Once one has seen
+/// it, each write that begins later must.
+async fn check_one_moment(scene: &Scene, change: Request, is_new: impl AsyncFn(&str) -> bool) {
+    let (has_begun, has_returned) = (Cell::new(false), Cell::new(false));
+    let client = async |nth: u32| {
+        sleep(TICK * nth).await;
+        for key in ["a", "z"].into_iter().cycle().skip(nth as usize) {
+            let (was_last, must_be_new) = (has_returned.get(), has_begun.get());
+            let is_new = is_new(&format!("{key}{nth}")).await;
+            assert!(is_new || !(must_be_new || was_last), "{key} has the earlier setting");
+            has_begun.set(has_begun.get() || is_new);
+            if was_last {
+                return;
+            }
         }
-        sleep(Duration::from_secs(5)).await;
-        let home =
-            begin_change(&scene, PLAIN_BUCKET, HomeChange::SetVersioning { enabled: true }).await;
+    };
+    let change = async {
+        send(scene, 0, change).await.unwrap();
+        assert!(has_begun.get(), "no write met the change");
+        has_returned.set(true);
+    };
+    tokio::join!(change, client(0), client(1), client(2), client(3));
+}
+
+#[test]
+fn versioning_and_default_retention_change_for_all_of_a_buckets_keys_at_once() {
+    simulate(async {
+        let scene = with_many_ranges().await;
+        for status in ["Enabled", "Suspended", "Enabled"] {
+            let xml = format!(
+                "<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>"
+            );
+            let change = configuration(Method::PUT, "versioning").digested_body(xml);
+            let is_new = async |key: &str| {
+                let id = put_empty(&scene, 1, key).await.meta.version_id;
+                id.is_some_and(|id| id != "null") == (status == "Enabled")
+            };
+            check_one_moment(&scene, change, is_new).await;
+        }
+        let change = configuration(Method::PUT, "object-lock").digested_body(LONG_RETENTION);
+        let is_retained = async |key: &str| {
+            put_empty(&scene, 1, key).await;
+            let retention = request(Method::GET, &name(PLAIN_BUCKET, key)).query("retention", "");
+            send(&scene, 1, retention).await.is_ok()
+        };
+        check_one_moment(&scene, change, is_retained).await;
+    });
+}
+
+#[test]
+fn requests_for_objects_do_not_take_a_change_through_the_buckets_ranges() {
+    simulate(async {
+        let scene = with_many_ranges().await;
+        let enable = HomeChange::Announced(HomeChange::SetVersioning { enabled: true }.into());
+        let home = begin_change(&scene, PLAIN_BUCKET, enable).await;
         assert!(install_at(&scene, None, &home).await.is_some(), "the bucket has one range");
-        let is_versioned = async |key| put(key).await.unwrap().meta.version_id.is_some();
-        assert!(is_versioned("a").await, "not set up");
-        assert!(is_versioned("z").await, "open bug: bucket-exists-in-part");
+        assert_eq!(put_empty(&scene, 1, "a").await.meta.version_id, None);
+        assert!(to_bucket(&scene, 1, Method::HEAD, PLAIN_BUCKET).await);
+        let batch = "<Delete><Object><Key>z</Key></Object></Delete>";
+        send(&scene, 1, configuration(Method::POST, "delete").digested_body(batch)).await.unwrap();
+        let nothing = HomeChange::Installed { epoch: 0 };
+        assert_eq!(begin_change(&scene, PLAIN_BUCKET, nothing).await, home);
+
+        let found = send(&scene, 1, configuration(Method::GET, "versioning")).await.unwrap();
+        assert_eq!(elements(&found.body, "Status"), ["Enabled"]);
+        assert!(put_empty(&scene, 2, "z").await.meta.version_id.is_some());
     });
 }
