@@ -18,6 +18,13 @@ const CHECK_PEER_EVERY: Duration = Duration::from_millis(150);
 /// A node that so many others cannot reach either is down, or limps and is soon replaced.
 const DETOURS_TRIED: usize = 3;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    /// A witness that is silent to this node is not asked.
+    Direct,
+    ByDetours,
+}
+
 /// A call that another node passes on.
 pub trait WitnessCall: Request + Clone {
     type Wrapped: Request<Reply = Option<Self::Reply>> + From<Detour<Self>>;
@@ -36,7 +43,11 @@ pub async fn call_witness<R: WitnessCall>(
     view: &ClusterView,
     witness: NodeId,
     call: R,
+    reach: Reach,
 ) -> Option<R::Reply> {
+    if reach == Reach::Direct {
+        return pass_on(net, Detour { witness, call }).await;
+    }
     let reply = call_while_alive(net, witness, call.clone()).await;
     if reply.is_some() || !net.is_silent(witness) {
         return reply;

@@ -12,7 +12,7 @@ use keyfall_proto::store::{ConfirmCopies, MendCopies};
 use keyfall_proto::view::{ClusterView, Code, Survey};
 use keyfall_types::{ChunkId, NodeId};
 
-use super::detours::{WitnessCall, call_witness};
+use super::detours::{Reach, WitnessCall, call_witness};
 
 /// With more, every node calls every other in the same moment, and clients queue behind that.
 const CALLS_AT_ONCE: usize = 8;
@@ -46,7 +46,7 @@ pub async fn find_lacking(
     excused: &mut BTreeSet<ChunkId>,
 ) -> Vec<(usize, u8)> {
     let view = member.view();
-    let poll = Poll::take(net, &view, survey, chunks).await;
+    let poll = Poll::take(net, &view, survey, chunks, Reach::ByDetours).await;
     let written_off = LazyCell::new(|| view.written_off_chunks());
     let is_excused = |index| poll.is_lost_to_all(index) && written_off.contains(&chunks[index].id);
     excused.extend(poll.short().filter(|index| is_excused(*index)).map(|index| chunks[index].id));
@@ -63,12 +63,19 @@ pub async fn unsafe_to_commit(net: &Net, member: &Member, chunks: &[ChunkRef]) -
     // under a revoked key is as good as any other, and a later survey will see it.
     let copies_needed = Code::Copies.safe() as u8;
     let (view, survey) = (member.view(), Survey::new(Span::everything(), copies_needed, true));
-    let poll = Poll::take(net, &view, &survey, chunks).await;
-    let may_commit = |index: usize| {
-        let Tally { confirmed, denied, .. } = poll.tallies[index];
-        denied & !confirmed == 0 && poll.copies_worth(index) >= copies_needed
+    let lacking = async |reach| {
+        let poll = Poll::take(net, &view, &survey, chunks, reach).await;
+        let may_commit = |index: usize| {
+            let Tally { confirmed, denied, .. } = poll.tallies[index];
+            denied & !confirmed == 0 && poll.copies_worth(index) >= copies_needed
+        };
+        Vec::from_iter(poll.short().filter(|index| !may_commit(*index)))
     };
-    poll.short().filter(|index| !may_commit(*index)).collect()
+    // A client is waiting, and each detour to a frozen witness takes as long as the call did.
+    match lacking(Reach::Direct).await.is_empty() {
+        true => Vec::new(),
+        false => lacking(Reach::ByDetours).await,
+    }
 }
 
 struct Poll<'a> {
@@ -76,6 +83,7 @@ struct Poll<'a> {
     view: &'a ClusterView,
     survey: &'a Survey,
     chunks: &'a [ChunkRef],
+    reach: Reach,
     tallies: Vec<Tally>,
 }
 
@@ -86,9 +94,10 @@ impl<'a> Poll<'a> {
         view: &'a ClusterView,
         survey: &'a Survey,
         chunks: &'a [ChunkRef],
+        reach: Reach,
     ) -> Self {
         let tallies = vec![Tally::default(); chunks.len()];
-        let mut poll = Self { net, view, survey, chunks, tallies };
+        let mut poll = Self { net, view, survey, chunks, reach, tallies };
         poll.confirm().await;
         if poll.mend().await {
             poll.confirm().await;
@@ -206,9 +215,9 @@ impl<'a> Poll<'a> {
         let mut calls = Vec::new();
         for (nth, (node, asked)) in questions.iter().enumerate() {
             let request = request(asked.iter().map(|(index, _)| self.chunks[*index]).collect());
-            calls.push(
-                async move { (nth, call_witness(self.net, self.view, *node, request).await) },
-            );
+            calls.push(async move {
+                (nth, call_witness(self.net, self.view, *node, request, self.reach).await)
+            });
         }
         // Each node begins with another peer, and no slow one holds up the calls behind it.
         calls.rotate_left(questions.range(..self.net.me()).count());

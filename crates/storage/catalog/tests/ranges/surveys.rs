@@ -132,6 +132,26 @@ async fn an_open_write_commits_beside_dead_members_while_its_shards_bear_one_mor
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_open_write_takes_no_detour_to_a_frozen_member_that_it_can_do_without() {
+    for code in [Code::ThreePlusThree, Code::FourPlusTwo] {
+        let mut cluster = Cluster::in_memory(9, 3, Settings::default()).await;
+        let (catalog, group) = (cluster.catalog.clone(), code.group_ids().start);
+        let members = [4, 5, 6, 7, 8, 9].map(|id| GroupMember { node: NodeId(id), filled: true });
+        let seats = Seats::new(code, &members).unwrap();
+        cluster.change_view(|view| _ = view.groups.insert(group, Group::new(seats)));
+        let ticket = catalog.begin_write();
+        cluster.change_view(|view| _ = view.surveys.insert(SurveyId(1), survey_of(TENANT)));
+        eventually("a clean finding", || lacking(&cluster) == Some(Vec::new())).await;
+        cluster.network.isolate(NodeId(4));
+        let began = tokio::time::Instant::now();
+        let command = put_command_in(group, "slow", ticket.id(), ChunkId::random());
+        catalog.write(command).await.unwrap().unwrap();
+        assert!(began.elapsed().as_secs() < 1, "{:?} under {code:?}", began.elapsed());
+        cluster.stop().await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn thousands_of_surveys_are_answered_and_again_by_a_new_leader() {
     let mut cluster = Cluster::start(3, 3, Settings::default()).await;
