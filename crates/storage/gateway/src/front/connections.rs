@@ -33,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Front;
 use super::logging::Connection;
+use super::turnstile::Turnstile;
 use super::unparsed::{Answer, Answers, Identifying};
 use crate::api::number_header;
 use crate::budget::Budget;
@@ -62,6 +63,7 @@ struct Server {
     tls: Option<TlsSource>,
     stop: Stop,
     turnover: Turnover,
+    turnstile: Turnstile,
     has_most_connections: AtomicBool,
     warned_of_header: Mutex<Option<Instant>>,
 }
@@ -102,9 +104,16 @@ pub(crate) async fn serve(
     stop: Stop,
 ) {
     front.connections.get_or_init(|| Budget::new(most_connections as u64));
-    let (turnover, has_most_connections, warned_of_header) = Default::default();
-    let server =
-        Arc::new(Server { front, tls, stop, turnover, has_most_connections, warned_of_header });
+    let (turnover, turnstile, has_most_connections, warned_of_header) = Default::default();
+    let server = Arc::new(Server {
+        front,
+        tls,
+        stop,
+        turnover,
+        turnstile,
+        has_most_connections,
+        warned_of_header,
+    });
     let mut connections = JoinSet::new();
     let accept = async {
         loop {
@@ -155,18 +164,22 @@ impl Server {
         }
     }
 
+    /// Returns once the client has sent something, and has its turn.
+    ///
     /// A listed balancer must send its header. Otherwise its clients could send one of their own.
     async fn client_of(&self, stream: &mut TcpStream) -> io::Result<IpAddr> {
         let peer = stream.peer_addr()?.ip().to_canonical();
         let is_listed = self.front.proxy_protocol_from.iter().any(|range| range.contains(peer));
         let read = async {
-            match is_listed {
-                true => read_client(stream).await,
+            let client = match is_listed {
+                true => read_client(stream).await?.unwrap_or(peer),
                 false if begins_with_header(stream).await? => {
-                    Err(io::ErrorKind::InvalidData.into())
+                    return Err(io::Error::from(io::ErrorKind::InvalidData));
                 }
-                false => Ok(None),
-            }
+                false => peer,
+            };
+            self.turnstile.pass(client).await;
+            Ok(client)
         };
         let client = tokio::select! {
             client = timeout(self.front.limits.client_timeout, read) => client?,
@@ -175,7 +188,7 @@ impl Server {
         if client.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
             self.warn_of_header(peer, is_listed);
         }
-        Ok(client?.unwrap_or(peer))
+        client
     }
 
     fn warn_of_header(&self, peer: IpAddr, is_listed: bool) {

@@ -15,6 +15,7 @@ mod key_watch;
 mod logging;
 mod metrics;
 mod signature;
+mod turnstile;
 mod unparsed;
 mod write_headers;
 
