@@ -440,7 +440,7 @@ paths:
                 properties:
                   tenant: { type: string }
                   bytes: { type: integer }
-                  record_bytes: { type: integer, description: "What the catalog takes for buckets, delete markers and unfinished uploads. It counts for the quota beside `bytes`" }
+                  record_bytes: { type: integer, description: "What the catalog takes for buckets, delete markers and unfinished uploads, and for small versions beyond their content. It counts for the quota beside `bytes`" }
                   objects: { type: integer }
                   quota: { type: object, properties: { bytes: { type: [integer, "null"] }, objects: { type: [integer, "null"] }, requests_per_s: { type: integer, x-absent-if-unset: true }, bytes_per_s: { type: integer, x-absent-if-unset: true } } }
         default: { $ref: "#/components/responses/Error" }

@@ -81,7 +81,7 @@ def test_a_tenant_at_its_quota_starts_no_upload(lab: Lab) -> None:
     expect(answer.code == "QuotaExceeded", "it stores 8 kB more", sign=answer.status == 200)
 
 
-@pytest.mark.parametrize("kind", ["uploads", "parts", "markers"])
+@pytest.mark.parametrize("kind", ["uploads", "parts", "markers", "empty objects"])
 def test_records_with_no_data_count_for_the_quota(lab: Lab, kind: str) -> None:
     bucket, key = acme(lab, locked=True), "k" * 1000
     bucket.must("PUT", "kept", b"x")
@@ -94,6 +94,7 @@ def test_records_with_no_data_count_for_the_quota(lab: Lab, kind: str) -> None:
             "uploads": ("POST", f"{key}?uploads"),
             "parts": ("PUT", f"{key}?partNumber={n}&uploadId={upload}"),
             "markers": ("DELETE", key),
+            "empty objects": ("PUT", key),
         }[kind]
         bucket.send(method, target)
 

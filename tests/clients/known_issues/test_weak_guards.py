@@ -88,7 +88,6 @@ def test_the_smaller_of_two_sites_has_enough_of_a_large_object(lab: Lab) -> None
     expect(has_enough, f"that site has {held()} of {size} bytes", sign=held())
 
 
-@open_bug("buckets-escape-object-quota")
 def test_a_quota_of_objects_limits_buckets(lab: Lab) -> None:
     tenant, numbers = acme(lab).tenant, itertools.count()
     lab.order("tenant", "quota", "acme", "--objects", "3")
@@ -97,3 +96,5 @@ def test_a_quota_of_objects_limits_buckets(lab: Lab) -> None:
         return raw.send_signed(tenant, "PUT", f"/bucket-{next(numbers)}").code == "QuotaExceeded"
 
     expect(within(15, is_refused), "a tenant with a quota of 3 objects makes bucket after bucket")
+    expect(raw.send_signed(tenant, "PUT", "/data").status == 200, "an existing bucket is refused")
+    expect(raw.send_signed(tenant, "PUT", "/data/key").status == 200, "buckets count as objects")

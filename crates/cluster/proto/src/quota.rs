@@ -104,7 +104,8 @@ pub struct TenantUsage {
     pub tenant: String,
     /// Of every version, and of the parts of unfinished uploads.
     pub bytes: u64,
-    /// What the catalog takes to record buckets, delete markers, unfinished uploads and their parts.
+    /// What the catalog takes to record buckets, delete markers, unfinished uploads and their parts,
+    /// and small versions beyond their content.
     /// They count for the quota of bytes, since no other limits them. Zero before format 6.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub record_bytes: u64,

@@ -263,7 +263,7 @@ pub(crate) fn count(
 ) -> (SurveyCounts, u64) {
     let exposed_versions = list.is_some().then_some(0);
     let mut sum = SurveyCounts { exposed_versions, ..SurveyCounts::default() };
-    let (mut unhashed, mut fields, mut marker_bytes) = (0, Vec::new(), 0);
+    let (mut unhashed, mut fields, mut record_bytes) = (0, Vec::new(), 0);
     for one in in_order(rows, span) {
         let (mut counts, version) = (SurveyCounts::default(), &one.version);
         if let Some(object) = version.object.as_ref().filter(|_| one.removed.is_none()) {
@@ -272,8 +272,9 @@ pub(crate) fn count(
                 (counts.held_versions, counts.held_bytes) = (1, object.size);
             }
         }
-        if version.object.is_none() && one.removed.is_none() {
-            marker_bytes += (one.place.len() + one.row_bytes) as u64;
+        if one.removed.is_none() {
+            let size = version.object.as_ref().map_or(0, |object| object.size);
+            record_bytes += ((one.place.len() + one.row_bytes) as u64).saturating_sub(size);
         }
         if let Some((exposure, hasher)) = &mut list
             && let Some(object) = one.exposed_object(exposure).filter(|it| !is_late(exposure, it))
@@ -295,5 +296,5 @@ pub(crate) fn count(
     if let Some((_, hasher)) = list {
         hasher.add(unhashed, &fields);
     }
-    (sum, marker_bytes)
+    (sum, record_bytes)
 }

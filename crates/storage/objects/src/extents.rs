@@ -71,7 +71,8 @@ pub fn scan<'a>(rows: &'a dyn Rows, span: &Span) -> impl Iterator<Item = Extent>
 pub struct Census {
     pub chunks: Vec<ChunkRef>,
     pub counts: SurveyCounts,
-    /// Of the rows of buckets, delete markers, unfinished uploads and their parts.
+    /// Of the rows of buckets, delete markers, unfinished uploads and their parts. Also by how much
+    /// each version's row is larger than its content.
     pub record_bytes: u64,
     /// It may start within an object, so no range may be cut there.
     pub rest: Option<Span>,
@@ -98,7 +99,7 @@ pub fn census(
     let end = resume.as_ref().or(span.end.as_ref()).map(name_at);
     let span = &Span { start: name_at(&span.start), end };
     let bytes = chunks.iter().map(|chunk| u64::from(chunk.len)).sum();
-    let (versions, marker_bytes) = exposed::count(rows, span, list, clock);
+    let (versions, version_bytes) = exposed::count(rows, span, list, clock);
     let tables = [Table::Homes, Table::Settings, Table::Uploads, Table::Parts];
     let others = tables.into_iter().flat_map(|it| scan_span(rows, it, span));
     let other_bytes: u64 = others.map(|(key, row)| (key.len() + row.len()) as u64).sum();
@@ -108,7 +109,7 @@ pub fn census(
         coded: CodedCounts::of(&chunks),
         ..versions
     };
-    Census { chunks, counts, record_bytes: marker_bytes + other_bytes, rest }
+    Census { chunks, counts, record_bytes: version_bytes + other_bytes, rest }
 }
 
 /// The writes released before `before`, among the first `max_rows` released ones in `span`.

@@ -557,6 +557,9 @@ impl<'a> Writer<'a> {
         }
         self.freed.objects += u64::from(version.object.is_some());
         self.freed.bytes += match &version.object {
+            Some(object) if commit.counts_rows => {
+                object.size.max(most_row_bytes(&self.at, version))
+            }
             Some(object) => object.size,
             None => most_row_bytes(&self.at, version),
         };

@@ -231,11 +231,7 @@ impl Expirer {
             author: Author::Rule,
             nonce: rand::random(),
             exposure: member.view().exposure_to_note(tenant).cloned(),
-            keeps_steady_time: true,
-            keeps_traces: true,
-            knows_reimports: true,
-            doubts_imported_births: member.view().knows_import_guards(),
-            ..Commit::default()
+            ..Commit::in_format(member.view().format)
         };
         let entry = LogEntry::begin(&self.recorder, &name, expiry.target, shown_id);
         let change = ObjectChange::Expire(Box::new(Expiry { commit, ..expiry }));

@@ -114,6 +114,7 @@ impl Caller {
                 home => drop(home?),
             }
         }
+        self.backend.check_room_for_bucket(&bucket).await?;
         if request.headers.contains_key(keyfall_proto::import::IMPORTING) {
             let answer = self.begin_import(&bucket).await?;
             return Ok(S3Response::with_headers(CreateBucketOutput::default(), answer));

@@ -23,13 +23,9 @@ impl Caller {
             sent,
             conditions,
             author: self.author(),
-            keeps_steady_time: true,
-            keeps_traces: true,
             max_retention: self.max_retention(),
             is_at_quota: self.backend.is_at_quota(self.tenant),
-            knows_reimports: true,
-            doubts_imported_births: self.backend.member.view().knows_import_guards(),
-            ..Commit::default()
+            ..Commit::in_format(member.view().format)
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyfall_member::Member;
-use keyfall_objects::{BucketName, HomeChange, ObjectChange};
+use keyfall_objects::{Amendment, BucketName, HomeChange, ObjectChange};
 use keyfall_proto::catalog::ObjectName;
 use keyfall_proto::quota::{Activity, Usage};
 use keyfall_types::{TenantId, to_marked};
@@ -98,10 +98,15 @@ pub(super) fn of_bucket(bucket: &BucketName, change: &HomeChange) -> Activity {
 pub(super) fn of_object(name: &ObjectName, change: &ObjectChange) -> Activity {
     let record = (RECORD_BYTES + name.bucket.len() + name.key.len()) as u64;
     let (bytes, objects) = match change {
-        ObjectChange::Put { body, .. } => (body.written.size(), 1),
+        ObjectChange::Put { body, attributes, .. } => {
+            (body.written.size().max(record + to_marked(attributes).len() as u64), 1)
+        }
         ObjectChange::PutPart { body, .. } => (record + body.written.size(), 0),
         ObjectChange::StartUpload { attributes, .. } => {
             (record + to_marked(attributes).len() as u64, 0)
+        }
+        ObjectChange::Amend { amendment: Amendment::Tags(tags), .. } => {
+            (to_marked(tags).len() as u64, 0)
         }
         ObjectChange::CompleteUpload { .. } => (0, 1),
         ObjectChange::Delete { version: None, .. } => (record, 0),

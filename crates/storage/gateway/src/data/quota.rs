@@ -2,15 +2,22 @@
 
 use std::time::Duration;
 
+use keyfall_objects::{BucketName, Refusal};
 use keyfall_proto::quota::Activity;
 use keyfall_proto::view::Tenant;
 use keyfall_types::TenantId;
-use s3s::S3Result;
+use s3s::{S3Error, S3Result};
 
-use super::Backend;
+use super::{Backend, Failure};
 
 /// By then control has usually counted a tenant again that has deleted something.
 const RECOUNT_WAIT: Duration = Duration::from_secs(10);
+
+const BUCKETS_PER_PAGE: u32 = 1000;
+
+fn exceeded(message: &'static str) -> S3Error {
+    crate::error::custom(http::StatusCode::FORBIDDEN, "QuotaExceeded", message)
+}
 
 impl Backend {
     pub(super) fn has_quota(&self, tenant: TenantId) -> bool {
@@ -41,13 +48,32 @@ impl Backend {
         self.refuse_if(tenant, |tenant| tenant.is_at_object_quota)
     }
 
+    /// A tenant may have as many buckets as objects, since nothing else would limit their rows.
+    pub async fn check_room_for_bucket(&self, bucket: &BucketName) -> S3Result {
+        let tenant = bucket.tenant;
+        let most = self.member.view().tenants.get(&tenant).and_then(|it| it.quota.objects);
+        let Some(most) = most else { return Ok(()) };
+        match self.check_bucket(bucket).await {
+            Err(Failure::Refused(Refusal::NoSuchBucket)) => {}
+            existing => return Ok(existing.map(drop)?),
+        }
+        let (mut count, mut from) = (0, String::new());
+        while count < most {
+            let first = BucketName { tenant, name: from.clone() }.home();
+            let page = self.homes(tenant, first, BUCKETS_PER_PAGE).await?;
+            // Each page begins with the last name of the one before.
+            let mut later = page.into_iter().filter(|(name, _)| *name != from).collect::<Vec<_>>();
+            count += later.iter().filter(|(_, home)| home.is_some()).count() as u64;
+            let Some((last, _)) = later.pop() else { return Ok(()) };
+            from = last;
+        }
+        Err(exceeded("This account has as many buckets as its quota allows objects."))
+    }
+
     fn refuse_if(&self, tenant: TenantId, is_at_quota: fn(&Tenant) -> bool) -> S3Result {
         if self.member.view().tenants.get(&tenant).is_some_and(|tenant| is_at_quota(tenant)) {
-            let message = "This account has reached its quota. Delete objects, or have it raised.";
-            return Err(crate::error::custom(
-                http::StatusCode::FORBIDDEN,
-                "QuotaExceeded",
-                message,
+            return Err(exceeded(
+                "This account has reached its quota. Delete objects, or have it raised.",
             ));
         }
         Ok(())

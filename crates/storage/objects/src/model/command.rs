@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use keyfall_proto::catalog::{ObjectName, Position};
 use keyfall_proto::chunk::{ChunkRef, WriteId};
 use keyfall_proto::exposure::Exposure;
-use keyfall_types::{KeyVersion, Timestamp, UploadId, VersionId};
+use keyfall_types::{FormatVersion, KeyVersion, Timestamp, UploadId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -275,6 +275,24 @@ pub struct Commit {
     /// The bucket's home was still at this epoch after the request had begun. See [`Refusal::Announced`].
     #[serde(default, with = "keyfall_types::since_v8")]
     pub home_epoch: Option<u64>,
+    /// Every replica knows that a removed version frees at least its row's bytes of the quota.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub counts_rows: bool,
+}
+
+impl Commit {
+    /// One that says what every replica can do in a cluster of this format.
+    pub fn in_format(format: FormatVersion) -> Self {
+        let has_format_8 = format >= FormatVersion::V8;
+        Self {
+            keeps_steady_time: true,
+            keeps_traces: true,
+            knows_reimports: true,
+            doubts_imported_births: has_format_8,
+            counts_rows: has_format_8,
+            ..Self::default()
+        }
+    }
 }
 
 /// Who makes a change, which matters to later imports.

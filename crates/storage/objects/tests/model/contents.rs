@@ -201,10 +201,11 @@ fn a_reply_tells_what_its_change_has_freed_from_format_6() {
     let (mut ranges, put) =
         (Ranges::with_bucket(false), |it: &mut Ranges| it.put("a", Lock::default()));
     assert_eq!(freed_by(&mut ranges, 10, put), (0, 0));
-    assert_eq!(freed_by(&mut ranges, 10, put), (10, 1));
+    // An object that is smaller than its row counts as much as that.
+    assert!(matches!(freed_by(&mut ranges, 10, put), (11..300, 1)));
     let parts = upload_parts(&mut ranges, &[vec![5000], vec![6000]]);
     let completion = freed_by(&mut ranges, 0, |it| complete(it, &parts[..1]));
-    assert!(matches!(completion, (6010..7000, 1)), "{completion:?}");
+    assert!(matches!(completion, (6010..7300, 1)), "{completion:?}");
     assert_eq!(freed_by(&mut ranges, 0, |it| it.delete("a", None, false)), (5000, 1));
 
     put(&mut ranges).unwrap();

@@ -3,7 +3,9 @@
 use keyfall_objects::*;
 use keyfall_proto::catalog::{ObjectName, Position, Span};
 use keyfall_proto::chunk::{ChunkRef, WriteId};
-use keyfall_types::{ChunkId, Digest, GroupId, NodeId, Start, TenantId, Timestamp, VersionId};
+use keyfall_types::{
+    ChunkId, Digest, FormatVersion, GroupId, NodeId, Start, TenantId, Timestamp, VersionId,
+};
 
 pub fn bucket() -> BucketName {
     BucketName { tenant: TenantId(7), name: "photos".into() }
@@ -145,14 +147,7 @@ impl Ranges {
 
     pub fn commit(&mut self) -> Commit {
         self.writes += 1;
-        Commit {
-            nonce: self.writes,
-            keeps_steady_time: true,
-            keeps_traces: true,
-            knows_reimports: true,
-            doubts_imported_births: true,
-            ..Commit::default()
-        }
+        Commit { nonce: self.writes, ..Commit::in_format(FormatVersion::NEWEST) }
     }
 
     pub fn put(&mut self, key: &str, lock: Lock) -> Result<Changed, Refusal> {
