@@ -47,9 +47,12 @@ pub struct Counts {
     tallies: Mutex<BTreeMap<TenantId, Tally>>,
 }
 
+type ByRange = Vec<(Span, Usage)>;
+
 struct Counted {
     quota: Quota,
     usage: Usage,
+    by_range: ByRange,
     ended: Instant,
     took: Duration,
     /// The most that each node had running since the count began. One that stops as an upload
@@ -69,8 +72,8 @@ impl Counted {
 /// A count whose ranges have answered.
 struct Count {
     usage: Usage,
-    /// Otherwise it is a bound, from some of the ranges.
-    is_whole: bool,
+    /// `None` if `usage` is a bound, from some of the ranges.
+    by_range: Option<ByRange>,
     took: Duration,
     /// Those that ran as it began.
     uploads: BTreeMap<NodeId, u64>,
@@ -83,8 +86,9 @@ struct Count {
 enum Doubt {
     None,
     /// The last count reached the quota too. Overwrites and deletes of unknown size must not put the
-    /// refusal off for good.
-    KnownDeletes,
+    /// refusal off for good. For those it has the sum of each range's lower figure in the two
+    /// counts, in which data that moved meanwhile is at most once.
+    KnownDeletes(Usage),
     AnyDelete,
 }
 
@@ -98,6 +102,16 @@ fn usage_in(finding: &SurveyFinding) -> Usage {
 
 fn by_span(found: &SurveyRecord) -> impl Iterator<Item = (Span, Usage)> {
     found.findings().map(|finding| (finding.span.clone(), usage_in(finding)))
+}
+
+/// A range whose bounds have changed has only its later figure.
+fn lower_figures(earlier: &ByRange, later: &ByRange) -> Usage {
+    let earlier = BTreeMap::from_iter(earlier.iter().map(|it| (&it.0.start, it)));
+    let lower = |(span, usage): &(Span, Usage)| match earlier.get(&span.start) {
+        Some((same, before)) if same == span => usage.saturating_sub(usage.saturating_sub(*before)),
+        _ => *usage,
+    };
+    later.iter().map(lower).sum()
 }
 
 fn unanswered() -> ControlError {
@@ -175,12 +189,12 @@ impl Service {
         self.activity.lock().get(&id).copied().unwrap_or_default()
     }
 
-    async fn count_whole(&self, counts: &Counts, id: TenantId) -> ControlResult<Usage> {
+    async fn count_whole(&self, counts: &Counts, id: TenantId) -> ControlResult<ByRange> {
         let is_exact = |found: &SurveyRecord| found.has_passed() && !found.has_overlap();
         let found =
             self.count_by_range(id, COUNT_WAIT).await?.filter(is_exact).ok_or_else(unanswered)?;
         counts.tallies.lock().entry(id).or_default().note_whole_count(by_span(&found));
-        Ok(found.findings().map(usage_in).sum())
+        Ok(by_span(&found).collect())
     }
 
     /// A whole count may wait in vain for one range, while the tenant writes and deletes in the others.
@@ -313,8 +327,8 @@ impl Service {
         let since = self.activity_of(id);
         let freed = since.most_freed();
         let usage = usage.saturating_sub(match (doubt, since.has_deleted) {
-            (Doubt::None, _) | (Doubt::KnownDeletes, false) => Usage::default(),
-            (Doubt::KnownDeletes, true) => freed.unwrap_or_default(),
+            (Doubt::None, _) | (Doubt::KnownDeletes(_), false) => Usage::default(),
+            (Doubt::KnownDeletes(lower), true) => freed.unwrap_or(usage.saturating_sub(lower)),
             (Doubt::AnyDelete, true) => freed.unwrap_or(usage),
             // An overwrite can free bytes, but leaves as many objects.
             (Doubt::AnyDelete, false) => Usage { objects: 0, ..freed.unwrap_or_default() },
@@ -341,12 +355,15 @@ impl Service {
             || since != Activity::default()
             || last.as_ref().is_some_and(|it| it.quota != before.quota);
         let (began, uploads) = (Instant::now(), self.uploads(id));
-        let (usage, is_whole) = tokio::select! {
+        let (usage, by_range) = tokio::select! {
             biased;
-            usage = self.count_whole(counts, id) => (usage?, true),
-            bound = self.count_until_crossed(counts, id, has_news) => (bound?, false),
+            by_range = self.count_whole(counts, id) => {
+                let by_range = by_range?;
+                (by_range.iter().map(|(_, usage)| *usage).sum(), Some(by_range))
+            }
+            bound = self.count_until_crossed(counts, id, has_news) => (bound?, None),
         };
-        Ok(Some(Count { usage, is_whole, took: began.elapsed(), uploads, last }))
+        Ok(Some(Count { usage, by_range, took: began.elapsed(), uploads, last }))
     }
 
     async fn judge(
@@ -356,16 +373,17 @@ impl Service {
         count: ControlResult<Option<Count>>,
     ) -> ControlResult<()> {
         let Some((count, tenant)) = count?.zip(self.tenant_now(id)) else { return Ok(()) };
-        let Count { usage, is_whole, took, uploads, last } = count;
+        let Count { usage, by_range, took, uploads, last } = count;
         let quota = tenant.quota;
         let was_reached =
-            |it: Counted| quota.is_reached_by(plus(it.usage, it.uploads.values().sum()));
-        let doubt = match last.is_some_and(was_reached) {
-            // A bound from some of the ranges has had the deletes taken off already.
-            _ if tenant.is_at_quota || !is_whole => Doubt::None,
-            true => Doubt::KnownDeletes,
-            false => Doubt::AnyDelete,
-        };
+            |it: &Counted| quota.is_reached_by(plus(it.usage, it.uploads.values().sum()));
+        let doubt =
+            match (by_range.as_ref().filter(|_| !tenant.is_at_quota), last.filter(was_reached)) {
+                // A bound from some of the ranges has had the deletes taken off already.
+                (None, _) => Doubt::None,
+                (Some(now), Some(last)) => Doubt::KnownDeletes(lower_figures(&last.by_range, now)),
+                (Some(_), None) => Doubt::AnyDelete,
+            };
         let all = self.corrected(id, quota, usage, uploads.values().sum(), doubt).await;
         let is_news = |state: &State| {
             // The command has only its name, which a deleted tenant may have left to another.
@@ -381,11 +399,11 @@ impl Service {
             }))
             .await?;
         }
-        if is_whole {
-            counts
-                .whole
-                .lock()
-                .insert(id, Counted { quota, usage, ended: Instant::now(), took, uploads });
+        if let Some(by_range) = by_range {
+            counts.whole.lock().insert(
+                id,
+                Counted { quota, usage, by_range, ended: Instant::now(), took, uploads },
+            );
         }
         Ok(())
     }

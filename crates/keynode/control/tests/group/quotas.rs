@@ -233,6 +233,22 @@ async fn data_that_moves_to_another_range_during_a_count_does_not_count_twice() 
     }
 }
 
+/// The tenant has 900 bytes throughout, and each count finds 200 of them in both ranges.
+#[tokio::test(start_paused = true)]
+async fn data_that_moves_during_several_counts_beside_deletes_of_unknown_size_refuses_nobody() {
+    let mut tenant = Limited::new().await;
+    assert!(!tenant.is_refused_with([Some(900), Some(0)]).await);
+    for ranges in [[900, 200], [650, 450], [400, 700], [0, 900], [0, 900]] {
+        loop {
+            assert!(!tenant.member.view().tenants[&tenant.id].is_at_quota, "before {ranges:?}");
+            tenant.report(200, true, 0);
+            if tenant.answer(ranges.map(Some)).await {
+                break;
+            }
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn deletes_during_every_count_do_not_keep_a_tenant_from_its_quota() {
     for is_size_known in [true, false] {
