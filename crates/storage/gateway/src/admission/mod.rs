@@ -140,7 +140,9 @@ impl Load {
             let is_growing = self.sum(|tick| tick.arrived) as f32 > self.best_rate * 1.125;
             // Slow requests end about as fast as they stall. In a failover they pile up.
             let stalled: i64 = self.ticks.iter().map(|tick| tick.stalled).sum();
-            let is_growing = is_growing && stalled < ALWAYS_AT_WORK as i64 / 2;
+            // But a failover makes no client send more.
+            let is_failover = stalled >= ALWAYS_AT_WORK as i64 / 2 && !self.is_flooded();
+            let is_growing = is_growing && !is_failover;
             let arrived = self.tick(number - 1).arrived as f32;
             let work = (arrived - self.missed).max(0.0) / self.best_tick() as f32;
             self.missed = (self.missed - arrived).max(0.0);
@@ -150,6 +152,11 @@ impl Load {
                 Tick { stalled: self.tick(number).working as i64, ..Tick::default() };
         }
         self.now = self.now.max(now);
+    }
+
+    fn is_flooded(&self) -> bool {
+        self.sum(|it| it.arrived) as f32 > self.best_rate * FLOOD_FROM_TIMES
+            && self.waiting > FLOOD_FROM_WAITING
     }
 
     fn best_tick(&self) -> u64 {
@@ -243,8 +250,7 @@ impl Loads {
             let is_spared = (ahead as u64) < ALWAYS_AT_WORK && self.all.now < self.backlog_until;
             return (!is_spared || waited >= PATIENCE) && self.all.turns_away(waited, ahead, false);
         }
-        let is_flood = self.all.sum(|it| it.arrived) as f32 > self.all.best_rate * FLOOD_FROM_TIMES
-            && self.all.waiting > FLOOD_FROM_WAITING;
+        let is_flood = self.all.is_flooded();
         self.all.turns_away(waited, ahead, !is_flood)
     }
 
