@@ -49,11 +49,13 @@ def test_a_request_does_not_wait_for_a_floods_handshakes(lab: Lab, is_connected:
         if is_connected:
             ask()
             quiet.getresponse().read()
-        answered = select.poll()
+        address, answered = (url.hostname, url.port), select.poll()
+        flood = [stack.enter_context(socket.create_connection(address, 5)) for _ in range(FLOOD)]
+        # The gateway accepts in order, so it then has them all.
+        require(raw.send_signed(tenant, "HEAD", "/data").status == 200, "it does not serve")
         os.kill(gateway["pid"], signal.SIGSTOP)
         try:
-            for _ in range(FLOOD):
-                link = stack.enter_context(socket.create_connection((url.hostname, url.port), 5))
+            for link in flood:
                 link.sendall(hello)
                 answered.register(link, select.POLLIN)
             if is_connected:
