@@ -15,6 +15,7 @@ many ranges, and there is no transaction across them.
 each range in turn, by position, so that a split in between loses nothing, then settles the home. Any gateway that
 meets an unsettled home or a closed range does the same, so a crash leaves no lock to expire. A delete takes two
 epochs: close every range, which a range with versions refuses, then mark them gone, or open them again (rule 8).
+A change of versioning or default retention takes two as well, [so that it has one moment](bugs/bucket-exists-in-part.md#versioning-differed-between-keys).
 
 **Price.** Creating a bucket takes three commits and deleting one five, plus one or two for each further range. A
 deleted bucket leaves one small row at its home and one in each range for good. Without them, an installation that

@@ -13,11 +13,30 @@ So a creation takes effect when its home is written, and a deletion when its las
 
 **Cost.** A request for a bucket that does not exist takes a second read. Other requests only copy their query.
 
-**Left.** A change of versioning or of the default retention still reaches the ranges one by one while its request runs. To hide that, every range would have to stop writes first. `docs/s3.md` says so.
-
 **Test.** `a_bucket_that_spans_ranges_comes_and_goes_for_all_its_keys_at_once` stops a deletion and a creation after their first range. Without the fix it got `NoSuchKey` after `NoSuchBucket`.
 
-**Expected failure.** `versioning_begins_for_all_of_a_buckets_keys_at_once` shows what is left. A change stops after its first range. A write to the first key then gets a version id, and a later one to the last key gets none.
+## Versioning differed between keys
+
+A change of versioning or of the default retention also reached the ranges one by one. While it ran, a write to the first key got a version id, and a later one to the last key got none.
+
+**Fix.** From format 8 the change takes two epochs. The first only announces it, and goes through the ranges in order. The home then turns to the second, which is the change's one moment, and that goes through the ranges too.
+A range with the announcement refuses a write until the write has read the home. If the home has not turned, the write says so, and gets the earlier setting. If it has, the write installs the new state on its own range alone. No write waits for the walk.
+
+That installation is out of turn, and a merge keeps the left half's copy. A write that had read the home before the turn could then have replaced a version under the earlier setting. So a merge takes the right half's copy in that one case. Lifecycle rules rest in a range while it has the announcement.
+
+**Cost.** The change takes twice as many commits. Meanwhile a write takes one or two more commits and one read, and needs the home's range.
+
+**Left.** A write that began before the moment can still commit under the earlier setting, until its range has the new one. That is always before the change returns. A read of a version from before the change can lack the header `x-amz-version-id: null` for as long.
+
+**Test.** `versioning_and_default_retention_change_for_all_of_a_buckets_keys_at_once` has four clients write to the first and last ranges during each change. `a_merge_lets_no_late_write_replace_a_version_under_the_earlier_setting` has the merge.
+
+## Each request walked all the ranges
+
+Whoever read the home of a bucket with an unfinished change took that change through every range. That included large uploads, batches of deletes and `HeadBucket`, which only ask whether the bucket exists.
+
+**Fix.** Those now finish only a deletion. The requests that must finish a change share one walk at each gateway.
+
+**Test.** `requests_for_objects_do_not_take_a_change_through_the_buckets_ranges`. No test counts the shared walks.
 
 ## Stopping writes first was built, and taken back
 
@@ -35,4 +54,4 @@ But it stopped a busy bucket in plain use. A model-run test sent 300 writes a se
 The last row is from another run, on a busier machine. In three further runs at once, the machine was so overloaded that all three failed, one of them without the announcement.
 
 Writes wait for two commits in each range, one after another, so the wait grows with the bucket. That is worse than a setting that is mixed until its request returns.
-A fix must send to the ranges in parallel. Merges do not allow that yet: they keep the left half's copy, and rely on a change reaching that half first.
+The guess was that a fix must send to the ranges in parallel, which merges do not allow. It was wrong: the writes need not stop at all.

@@ -14,4 +14,6 @@ In the model, one gateway serves 1,000 requests a second, and a refused client t
 So clients that connect at the same moment are queued. The others cannot be told from a flood at twice the peak until they stop coming, and the gate's tests want that refused within about 200 ms.
 [What was tried](drain-lets-a-flood-pile-up.md#what-was-tried-against-it) trades one for the other.
 
+The test's clients send 1,920 requests a second for half a second, and over 900 of them must then wait. Until they stop, a flood of that rate sends the very same requests. So no rule can queue them and also refuse that flood within 200 ms. Early refusal was kept, since it protects the other tenants.
+
 Test: `hundreds_of_clients_that_take_half_a_second_to_connect_are_queued`.

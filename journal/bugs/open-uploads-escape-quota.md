@@ -12,6 +12,6 @@ Counting them as objects was rejected. A tenant's last allowed object could then
 
 **The cost.** Two more scans for each slice of a survey. Deletes in a tenant near its quota cause counts.
 
-**What is left.** [Buckets and their settings](buckets-escape-quota.md) count for no quota. The names and metadata of versions are limited only by the quota of objects.
+**What is left.** [Buckets and their settings](buckets-escape-quota.md), and [the names and metadata of versions](buckets-escape-object-quota.md), came to count only later.
 
 **The test.** `test_a_tenant_at_its_quota_starts_no_upload` and `test_records_with_no_data_count_for_the_quota` failed without the fix and pass with it. The script and its control hold.

@@ -113,6 +113,10 @@ pub(crate) fn unknown_key() -> S3Error {
     s3_error!(InvalidAccessKeyId, "The access key does not exist, or has been revoked.")
 }
 
+pub(crate) fn suspended() -> S3Error {
+    s3_error!(AccessDenied, "The operator has suspended this tenant.")
+}
+
 pub(crate) fn bug() -> S3Error {
     s3_error!(InternalError, "This request met a bug. The node's log says where.")
 }

@@ -123,7 +123,7 @@ impl Caller {
         if view.known_access_key(id) != Some(key) {
             Err(unknown_key())
         } else if view.is_suspended(self.tenant) {
-            Err(s3s::s3_error!(AccessDenied, "The operator has suspended this tenant."))
+            Err(crate::error::suspended())
         } else {
             Ok(())
         }

@@ -27,7 +27,7 @@ pub(crate) use self::upload::{Staged, stage};
 
 use crate::admission::Turns;
 use crate::budget::Budget;
-use crate::error::{full, refused, slow_down, unavailable};
+use crate::error::{full, refused, slow_down, suspended, unavailable, unknown_key};
 use crate::panics::uncontained;
 
 /// Chunks of one body that are being written or read at once, at most.
@@ -126,6 +126,11 @@ impl Backend {
             {
                 continue;
             }
+            if let (Err(CatalogError::WriteClosed), Warrant::AccessKey(id)) = (&reply, &warrant)
+                && let Some(refusal) = Box::pin(self.why_key_has_ended(id)).await
+            {
+                return Err(Failure::Unknown(refusal));
+            }
             match answer_of(reply) {
                 Err(Failure::Refused(Refusal::BucketChanging)) => {
                     match Box::pin(self.home(bucket)).await {
@@ -145,6 +150,15 @@ impl Backend {
             }
         }
         Err(Failure::Refused(Refusal::BucketChanging))
+    }
+
+    /// The range that refused a write may have a newer view than this node.
+    async fn why_key_has_ended(&self, id: &str) -> Option<S3Error> {
+        let view = self.member.view_showing_or_current(|view| view.usable_access_key(id).is_none());
+        match view.await.ok()? {
+            view if view.known_access_key(id).is_none() => Some(unknown_key()),
+            view => view.usable_access_key(id).is_none().then(suspended),
+        }
     }
 
     pub async fn change(

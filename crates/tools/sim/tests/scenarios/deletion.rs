@@ -87,6 +87,37 @@ fn cut_off_a_gateway(scene: &Scene) -> &Node {
     gateway
 }
 
+async fn revoke_access_key(scene: &Scene) {
+    let (order, tenant) = (Order::by("sim"), scene.cluster.tenant(tenant()));
+    let access_key = scene.cluster.state().access.keys_of(tenant.id)[0].0.clone();
+    let revoke = RevokeAccessKey { order, tenant: tenant.name.clone(), access_key };
+    operator::ask(&scene.cluster, revoke).await.unwrap();
+}
+
+#[test]
+fn a_write_that_its_range_refuses_for_a_revoked_key_is_told_so() {
+    simulate(async {
+        let (scene, delay) = (Scene::of(6).await, Duration::from_millis(10));
+        scene.cluster.network.set_delay(delay, delay);
+        let client = async |nth: u32| {
+            let gateway = scene.nodes[nth as usize % 6].storage().unwrap();
+            let delete = || request(Method::DELETE, &name(PLAIN_BUCKET, &nth.to_string()));
+            sleep(delay / 10 * nth).await;
+            loop {
+                if let Err(failure) = scene.clients.send(&gateway, tenant(), delete()).await {
+                    let said = format!("{failure:?}");
+                    return assert!(said.contains("InvalidAccessKeyId"), "{said}");
+                }
+            }
+        };
+        let revoke = async {
+            sleep(Duration::from_millis(500)).await;
+            revoke_access_key(&scene).await;
+        };
+        tokio::join!(futures::future::join_all((0..60).map(client)), revoke);
+    });
+}
+
 #[test]
 fn a_commit_that_is_held_up_does_not_outlast_its_access_key() {
     simulate(async {
@@ -95,10 +126,7 @@ fn a_commit_that_is_held_up_does_not_outlast_its_access_key() {
         let gateway = cut_off_a_gateway(&scene).storage().unwrap();
         let revoke = async {
             sleep(Duration::from_millis(200)).await;
-            let (order, tenant) = (Order::by("sim"), cluster.tenant(tenant()));
-            let access_key = cluster.state().access.keys_of(tenant.id)[0].0.clone();
-            let revoke = RevokeAccessKey { order, tenant: tenant.name.clone(), access_key };
-            operator::ask(cluster, revoke).await.unwrap();
+            revoke_access_key(&scene).await;
             cluster.network.heal();
         };
         let (deleted, ()) = tokio::join!(scene.clients.delete(&gateway, &object), revoke);
