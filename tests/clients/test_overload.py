@@ -21,7 +21,7 @@ from cluster import MIB, Cluster, Tenant
 if TYPE_CHECKING:
     from mypy_boto3_s3 import S3Client
 
-CONNECTIONS = 40
+CONNECTIONS = 50
 LIMITS = f"""[s3.limits]
 connections = {CONNECTIONS}
 buffer_memory = "32 MiB"

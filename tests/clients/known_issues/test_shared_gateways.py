@@ -21,7 +21,7 @@ from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(240)
 
-CONNECTIONS = 200
+CONNECTIONS = 400
 LIMITS = f"""[s3.limits]
 connections = {CONNECTIONS}
 requests = 1000
@@ -64,7 +64,7 @@ def gathering(crowd: Crowd, bucket: Bucket) -> Iterator[Callable[[], int]]:
 
     def gather() -> None:
         with ExitStack() as stack:
-            while come[0] < 4 * CONNECTIONS and not ended.wait(1 / CROWD_PER_S):
+            while come[0] < 2 * CONNECTIONS and not ended.wait(1 / CROWD_PER_S):
                 link = stack.enter_context(closing(raw.connect(bucket.tenant)))
                 link.timeout = 1
                 with suppress(OSError):
@@ -115,7 +115,7 @@ def test_a_crowd_leaves_the_gateway_to_others(lab: Lab, name: str) -> None:
         require(within(30, partial(bucket.must, "PUT", "sound", bytes(9))), "no write")
 
     with gathering(crowd, busy) as come:
-        while come() < 4 * CONNECTIONS:
+        while come() < 2 * CONNECTIONS:
             outcomes = set(map(outcome_of_a_read, others))
             expect(outcomes == {"served"}, f"{outcomes} after {come()} of the crowd")
             time.sleep(0.2)

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 /// Longer than a failover takes.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
@@ -53,7 +53,12 @@ impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
         if let Some(value) = cache.get(key) {
             return Ok(value);
         }
-        let (came, waiter) = (Instant::now(), self.join(key)?);
+        let came = Instant::now();
+        let (waiter, deadline) = self.join(key, came + limit * 2);
+        let last_failure = || waiter.failure.borrow().as_ref().map(|(_, error)| error.clone());
+        if deadline <= came {
+            return Err(last_failure());
+        }
         let fetch = async {
             let began = Instant::now();
             let tell = |error: &E| _ = waiter.failure.send_replace(Some((began, error.clone())));
@@ -68,19 +73,19 @@ impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
         tokio::select! {
             biased;
             failure = failure => Err(failure),
-            value = timeout(limit * 2, value) => value.map_or(Err(None), |it| it.map_err(Some)),
+            value = timeout_at(deadline, value) => value.map_err(|_| last_failure())?.map_err(Some),
         }
     }
 
-    fn join<'a>(&'a self, key: &'a K) -> Result<Waiter<'a, K, E>, Option<E>> {
+    /// Also says until when the caller may wait.
+    fn join<'a>(&'a self, key: &'a K, latest: Instant) -> (Waiter<'a, K, E>, Instant) {
         let mut all = self.0.lock();
         let first = || Waiters { since: Instant::now(), count: 0, failure: Arc::default() };
         let waiters = all.entry(key.clone()).or_insert_with(first);
-        if waiters.count >= MOST_WAITERS_WHILE_STUCK && waiters.since.elapsed() >= STUCK_AFTER {
-            return Err(waiters.failure.borrow().as_ref().map(|(_, error)| error.clone()));
-        }
         waiters.count += 1;
-        Ok(Waiter { fetches: self, key, failure: waiters.failure.clone() })
+        let is_excess = waiters.count > MOST_WAITERS_WHILE_STUCK;
+        let deadline = if is_excess { waiters.since + STUCK_AFTER } else { latest };
+        (Waiter { fetches: self, key, failure: waiters.failure.clone() }, deadline)
     }
 }
 
@@ -131,9 +136,10 @@ mod tests {
         for failing in [Duration::from_secs(2), LIMIT] {
             let readers = readers(failing, Duration::MAX).await;
             assert!(readers.iter().all(|(_, waited, is_read)| *waited <= failing * 2 && !is_read));
-            let then = Duration::from_secs(55);
-            let waiting = readers.iter().filter(|it| (it.0..it.0 + it.1).contains(&then)).count();
-            assert!((1..=MOST_WAITERS_WHILE_STUCK).contains(&waiting), "{waiting}");
+            for then in (3..60).map(Duration::from_secs) {
+                let waiting = readers.iter().filter(|it| (it.0..it.0 + it.1).contains(&then));
+                assert!(waiting.count() <= MOST_WAITERS_WHILE_STUCK, "after {then:?}");
+            }
         }
     }
 

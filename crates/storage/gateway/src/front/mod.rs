@@ -296,7 +296,10 @@ impl Front {
         exchange.lock().tenant = Some(caller.tenant);
         exchange.lock().touched = Some(caller.touched.clone());
         if let Err(refusal) = self.admit(caller.tenant, &head.method, exchange).await {
-            exchange.lock().body_unread &= !self.discard_if_small(&head.headers, body);
+            let mut state = exchange.lock();
+            if let Some(connection) = state.connection.clone() {
+                state.body_unread &= !self.discard_if_small(&head.headers, body, connection);
+            }
             return Err(refusal);
         }
         let (sizes, receipt) = form.map(|form| form.into_put(&mut head)).transpose()?.unzip();
@@ -368,11 +371,14 @@ impl Front {
     }
 
     /// Skips, behind the answer, a body that is on its way. That costs less than a new connection.
-    fn discard_if_small(&self, headers: &HeaderMap, mut body: Body) -> bool {
+    fn discard_if_small(&self, headers: &HeaderMap, mut body: Body, busy: BusyConnection) -> bool {
         let bytes = api::number_header(headers, CONTENT_LENGTH.as_str()).unwrap_or(0);
         let is_small = (1..=SMALL_BYTES).contains(&bytes) && !headers.contains_key(EXPECT);
         if is_small {
-            let discard = async move { while let Some(Ok(_)) = body.next().await {} };
+            let discard = async move {
+                while let Some(Ok(_)) = body.next().await {}
+                drop(busy);
+            };
             tokio::spawn(tokio::time::timeout(self.limits.client_timeout, discard));
         }
         is_small

@@ -97,7 +97,7 @@ async fn revoke_access_key(scene: &Scene) {
 #[test]
 fn a_write_that_its_range_refuses_for_a_revoked_key_is_told_so() {
     simulate(async {
-        let (scene, delay) = (Scene::of(6).await, Duration::from_millis(10));
+        let (scene, delay) = (Scene::of(6).await, keyfall_sim::world::TICK);
         scene.cluster.network.set_delay(delay, delay);
         let client = async |nth: u32| {
             let gateway = scene.nodes[nth as usize % 6].storage().unwrap();
@@ -111,7 +111,8 @@ fn a_write_that_its_range_refuses_for_a_revoked_key_is_told_so() {
             }
         };
         let revoke = async {
-            sleep(Duration::from_millis(500)).await;
+            // Gateways learn meanwhile how long a commit takes. One that they hedge may have applied.
+            sleep(Duration::from_secs(2)).await;
             revoke_access_key(&scene).await;
         };
         tokio::join!(futures::future::join_all((0..60).map(client)), revoke);
