@@ -32,7 +32,7 @@ def client_hello() -> bytes:
 
 @pytest.mark.parametrize("is_connected", [True, False])
 def test_a_request_does_not_wait_for_a_floods_handshakes(lab: Lab, is_connected: bool) -> None:
-    """The flood comes while the gateway is frozen, so all of it is ahead. Only its order is judged."""
+    """The flood comes while the gateway is frozen, so all of it is ahead of the request."""
     found_with(lab, "--tls", env={"TOKIO_WORKER_THREADS": "1"})
     tenant = replace(lab, tls=True).new_tenant()
     require(raw.send_signed(tenant, "PUT", "/data").status == 200, "no bucket")

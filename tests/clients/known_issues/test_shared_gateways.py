@@ -33,7 +33,7 @@ CROWD_PER_S = 50
 
 @dataclass(frozen=True)
 class Crowd:
-    """Clients of one tenant, which send one request each, and wait for neither it nor each other."""
+    """Clients of one tenant, which send one request each, and do not wait for each other."""
 
     method: str = "GET"
     key: str = "key"
