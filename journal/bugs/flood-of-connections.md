@@ -1,6 +1,6 @@
 # A flood that outruns a gateway's refusals holds other tenants for seconds
 
-**Open.** A gateway learns a request's tenant only after the TLS handshake and the signature. Once its cores cannot refuse a flood as quickly as it comes, clients that do not wait open a new connection for each request, which costs more still.
+A gateway learns a request's tenant only after the TLS handshake and the signature. Once its cores cannot refuse a flood as quickly as it comes, clients that do not wait open a new connection for each request, which costs more still.
 The queue then forms in the sockets and the runtime, where tenants take no turns.
 
 These are runs of `bench/overload` at five times the peak, with five seconds a step and two cores for the servers. The builds took turns. The machine's load average was 110 to 360, so the measured peak varied fourfold. No answer was wrong.
@@ -21,6 +21,10 @@ These are runs of `bench/overload` at five times the peak, with five seconds a s
 In the worst run, two gateways reached their limit of 4,096 connections, and 3,500 more waited to be accepted at each. In the worst with the fixes, up to 730 waited to be accepted, and 6,400 were opened after the flood's first quarter of a second.
 Two slow runs had under 1,800 open files, so handshakes may not be the whole cause. They were not traced. Why the 56 were refused is not known either: the quiet tenant may have had a backlog of its own by then.
 
-Not tried: a limit on the handshakes at work. It would leave the cores to open connections, but a quiet tenant's new ones would wait behind the flood's.
+**Narrowed.** A new connection now waits for a turn before its handshake (`front/turnstile.rs`). A turn lasts until the thread has run what was ahead of it, so it takes no timer and no estimate of load. Eight pass at once, and four of one address, so a quiet client's new connections do not wait behind the flood's.
 
-It has no expected failure, since it shows only in times on full cores.
+**Cost.** One more trip through the runtime's queue for each connection.
+
+**Left.** A quiet client that shares the flood's address waits for its new connections. Refusals on open connections take no turns. `bench/overload` was not run again, since the machine was too busy for it.
+
+**Test.** `test_a_client_does_not_wait_for_a_floods_handshakes` sends 900 handshakes to a frozen gateway, and counts those that are answered before a later client. Without the fix 813 went before a request, and 895 before a handshake from another address. With it, 1 to 9 did. Its case of the same address is expected to fail.

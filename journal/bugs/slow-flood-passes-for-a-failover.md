@@ -9,6 +9,7 @@ Without the rule for stalls, under 500 wait in all six, but `a_stall_of_a_second
 One real gateway had 2,000 waiting behind a narrow window in [a trace of `bench/overload`](timings-hide-a-flood.md), probably for this reason.
 
 **Fix.** A failover makes no client send more. So stalls no longer excuse a queue of over 200 whose requests arrive at over 1.75 times the gateway's best rate, which is the gate's existing test for a flood.
+That alone left the run with 1,069, which had another cause. The gate had just timed its requests, and lets more work while they get no slower. But it sees no time beyond 200 ms, so it let the flood in. A flood now voids that timing too.
 
 **Cost.** A load that more than doubles during a failover can be refused early.
 

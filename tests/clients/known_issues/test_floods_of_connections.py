@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import os
-import select
 import signal
 import socket
 import ssl
+import struct
 from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from urllib.parse import urlsplit
@@ -17,9 +17,10 @@ import raw
 
 from .lab import Lab
 from .scenes import found_with
-from .verdicts import expect, require
+from .verdicts import expect, open_bug, require
 
 FLOOD = 900
+SO_TIMESTAMP = 29
 
 
 def client_hello() -> bytes:
@@ -30,42 +31,58 @@ def client_hello() -> bytes:
     return sent.read()
 
 
-@pytest.mark.parametrize("is_connected", [True, False])
-def test_a_request_does_not_wait_for_a_floods_handshakes(lab: Lab, is_connected: bool) -> None:
-    """The flood comes while the gateway is frozen, so all of it is ahead of the request."""
+def stamping(link: socket.socket) -> socket.socket:
+    link.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
+    link.settimeout(60)
+    return link
+
+
+def answered_at(link: socket.socket) -> tuple[int, ...]:
+    """By the kernel, since this process may get its core late."""
+    _, [(_, _, stamp)], _, _ = link.recvmsg(1, 64, socket.MSG_PEEK)
+    return struct.unpack("ll", stamp)
+
+
+@pytest.mark.parametrize(
+    "quiet",
+    [
+        "request",
+        "other_address",
+        pytest.param("same_address", marks=open_bug("flood-of-connections")),
+    ],
+)
+def test_a_client_does_not_wait_for_a_floods_handshakes(lab: Lab, quiet: str) -> None:
+    """The flood comes while the gateway is frozen, so all of it is ahead of that client."""
     found_with(lab, "--tls", env={"TOKIO_WORKER_THREADS": "1"})
     tenant = replace(lab, tls=True).new_tenant()
-    require(raw.send_signed(tenant, "PUT", "/data").status == 200, "no bucket")
     gateway, url, hello = lab.process("storage-1"), urlsplit(tenant.url), client_hello()
     require(gateway["s3_url"] == tenant.url, "another gateway")
 
     with ExitStack() as stack:
-        quiet = stack.enter_context(closing(raw.connect(tenant)))
-        quiet.source_address = ("127.0.0.2", 0)  # type: ignore[attr-defined]
 
-        def ask() -> None:
-            quiet.request("HEAD", "/data", None, raw.sign(tenant, "HEAD", "/data"))
+        def connect(source: str) -> socket.socket:
+            link = socket.create_connection((url.hostname, url.port), 5, (source, 0))
+            return stamping(stack.enter_context(link))
 
-        if is_connected:
-            ask()
-            quiet.getresponse().read()
-        address, answered = (url.hostname, url.port), select.poll()
-        flood = [stack.enter_context(socket.create_connection(address, 5)) for _ in range(FLOOD)]
-        # The gateway accepts in order, so it then has them all.
-        require(raw.send_signed(tenant, "HEAD", "/data").status == 200, "it does not serve")
+        flood = [connect("127.0.0.1") for _ in range(FLOOD)]
+        # Several, since one address in 256 shares the flood's turns.
+        hosts = (1,) if quiet == "same_address" else (2, 3, 4)
+        newcomers = [connect(f"127.0.0.{host}") for host in hosts]
+        # The gateway accepts in order, so after this answer it has them all.
+        client = stack.enter_context(closing(raw.connect(tenant)))
+        client.request("GET", "/", None, raw.sign(tenant, "GET", "/"))
+        client.getresponse().read()
+        under_tls = socket.fromfd(client.sock.fileno(), socket.AF_INET, socket.SOCK_STREAM)
+        stamping(stack.enter_context(under_tls))
         os.kill(gateway["pid"], signal.SIGSTOP)
         try:
-            for link in flood:
+            for link in flood + newcomers:
                 link.sendall(hello)
-                answered.register(link, select.POLLIN)
-            if is_connected:
-                ask()
+            client.request("GET", "/", None, raw.sign(tenant, "GET", "/"))
         finally:
             os.kill(gateway["pid"], signal.SIGCONT)
-        if not is_connected:
-            ask()
-        status = quiet.getresponse().status
-        ahead = len(answered.poll(0))
+        answer = min(map(answered_at, [under_tls] if quiet == "request" else newcomers))
+        ahead = sum(answered_at(link) < answer for link in flood)
+        require(client.getresponse().status == 200, "the request fails")
 
-    require(status == 200, f"the request got {status}")
     expect(ahead < FLOOD / 2, f"{ahead} of {FLOOD} handshakes went first")

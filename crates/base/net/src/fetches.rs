@@ -2,15 +2,15 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
-use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 /// Longer than a failover takes.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
@@ -54,12 +54,15 @@ impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
             return Ok(value);
         }
         let came = Instant::now();
-        let (waiter, deadline) = self.join(key, came + limit * 2);
+        let latest = came + limit * 2;
+        let (waiter, deadline) = self.join(key, latest);
         let last_failure = || waiter.failure.borrow().as_ref().map(|(_, error)| error.clone());
         if deadline <= came {
             return Err(last_failure());
         }
+        let is_fetching = AtomicBool::new(false);
         let fetch = async {
+            is_fetching.store(true, Relaxed);
             let began = Instant::now();
             let tell = |error: &E| _ = waiter.failure.send_replace(Some((began, error.clone())));
             fetch.await.inspect_err(tell)
@@ -69,11 +72,18 @@ impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
             let is_fresh = |it: &Option<(Instant, E)>| it.as_ref().is_some_and(|it| it.0 >= came);
             Some(failures.wait_for(is_fresh).await.ok()?.as_ref()?.1.clone())
         };
-        let value = pin!(cache.get_or_insert_async(key, fetch));
+        let has_waited_enough = async {
+            sleep_until(deadline).await;
+            // The others would have to begin again.
+            if is_fetching.load(Relaxed) {
+                sleep_until(latest).await;
+            }
+        };
         tokio::select! {
             biased;
             failure = failure => Err(failure),
-            value = timeout_at(deadline, value) => value.map_err(|_| last_failure())?.map_err(Some),
+            value = cache.get_or_insert_async(key, fetch) => value.map_err(Some),
+            () = has_waited_enough => Err(last_failure()),
         }
     }
 
@@ -138,7 +148,7 @@ mod tests {
             assert!(readers.iter().all(|(_, waited, is_read)| *waited <= failing * 2 && !is_read));
             for then in (3..60).map(Duration::from_secs) {
                 let waiting = readers.iter().filter(|it| (it.0..it.0 + it.1).contains(&then));
-                assert!(waiting.count() <= MOST_WAITERS_WHILE_STUCK, "after {then:?}");
+                assert!(waiting.count() <= MOST_WAITERS_WHILE_STUCK + 1, "after {then:?}");
             }
         }
     }

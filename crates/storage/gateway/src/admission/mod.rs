@@ -130,7 +130,8 @@ impl Load {
             self.best_rate = admitted.max(self.best_rate * BEST_RATE_KEPT_A_TICK);
             self.queue_ticks = if self.waiting > 0 { self.queue_ticks + 1 } else { 0 };
             self.plain_time = match number % PLAIN_EVERY_TICKS {
-                _ if number < self.overloaded_until => 0.0,
+                // A time of a whole window cannot be seen to grow, so it would let a flood in.
+                _ if number < self.overloaded_until || self.is_flooded() => 0.0,
                 PLAIN_TICKS if self.queue_ticks > TICKS as u64 => {
                     self.working() as f32 / admitted.max(1.0)
                 }

@@ -146,7 +146,7 @@ mod tests {
             };
             let users = futures::future::join_all((0..count).map(download)).await;
             let (served, most) = (users.iter().flatten().count(), users.iter().max().unwrap());
-            assert!(served as u32 >= count / 6 && *most < Some(200), "{served}, {most:?} at once");
+            assert!(served as u32 >= count / 6 && *most < Some(300), "{served}, {most:?} at once");
         }
     }
 

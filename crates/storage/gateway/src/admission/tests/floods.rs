@@ -259,7 +259,8 @@ async fn a_quiet_tenant_is_not_refused_for_anothers_flood_though_a_few_of_its_re
 #[tokio::test(start_paused = true)]
 async fn a_flood_whose_requests_take_a_third_of_a_second_does_not_pile_up() {
     let mut seen = Vec::new();
-    for seed in 0..6 {
+    // The seeds cover a whole round of the plain limit.
+    for seed in 0..62 {
         seen.push(flood_of_a_slow_cluster(seed, 30, 0).await.0);
     }
     assert!(seen.iter().all(|most_waiting| *most_waiting < 500), "{seen:?}");
