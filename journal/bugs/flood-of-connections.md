@@ -27,4 +27,4 @@ Two slow runs had under 1,800 open files, so handshakes may not be the whole cau
 
 **Left.** A quiet client that shares the flood's address waits for its new connections. Refusals on open connections take no turns. `bench/overload` was not run again, since the machine was too busy for it.
 
-**Test.** `test_a_client_does_not_wait_for_a_floods_handshakes` sends 900 handshakes to a frozen gateway, and counts those that are answered before a later client. Without the fix 813 went before a request, and 895 before a handshake from another address. With it, 1 to 9 did. Its case of the same address is expected to fail.
+**Test.** `test_a_client_does_not_wait_for_a_floods_handshakes` sends 900 handshakes to a frozen gateway, and counts those that are answered before a later client. Without the fix 813 went before a request, and 895 before a handshake from another address. With it, 1 to 9 did. An expected failure for the same address passed in 4 runs of 10, since the runtime wakes connections in no fixed order, and was dropped.

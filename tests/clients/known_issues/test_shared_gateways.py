@@ -116,6 +116,7 @@ def test_a_crowd_leaves_the_gateway_to_others(lab: Lab, name: str) -> None:
 
     with gathering(crowd, busy) as come:
         while come() < 2 * CONNECTIONS:
-            outcomes = set(map(outcome_of_a_read, others))
-            expect(outcomes == {"served"}, f"{outcomes} after {come()} of the crowd")
+            for bucket in others:
+                outcome = outcome_of_a_read(bucket)
+                expect(outcome == "served", f"{bucket.tenant.name} got {outcome} after {come()}")
             time.sleep(0.2)

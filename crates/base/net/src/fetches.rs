@@ -17,8 +17,15 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// Each waiter holds a request and its buffers, which sound entries' readers need.
 const MOST_WAITERS_WHILE_STUCK: usize = 32;
 
-pub struct Fetches<K, E>(Mutex<HashMap<K, Waiters<E>>>);
+const REMEMBERED_FAILURES: usize = 256;
 
+pub struct Fetches<K, E> {
+    awaited: Mutex<HashMap<K, Waiters<E>>>,
+    /// With when the last waiter left. One failure can send all away, and the next must not pile up anew.
+    failed: Cache<K, (Waiters<E>, Instant)>,
+}
+
+#[derive(Clone)]
 struct Waiters<E> {
     since: Instant,
     count: usize,
@@ -28,15 +35,15 @@ struct Waiters<E> {
 
 type Failure<E> = Arc<watch::Sender<Option<(Instant, E)>>>;
 
-struct Waiter<'a, K: Hash + Eq, E> {
+struct Waiter<'a, K: Hash + Eq, E: Clone> {
     fetches: &'a Fetches<K, E>,
     key: &'a K,
     failure: Failure<E>,
 }
 
-impl<K, E> Default for Fetches<K, E> {
+impl<K: Hash + Eq, E: Clone> Default for Fetches<K, E> {
     fn default() -> Self {
-        Self(Mutex::default())
+        Self { awaited: Mutex::default(), failed: Cache::new(REMEMBERED_FAILURES) }
     }
 }
 
@@ -89,8 +96,11 @@ impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
 
     /// Also says until when the caller may wait.
     fn join<'a>(&'a self, key: &'a K, latest: Instant) -> (Waiter<'a, K, E>, Instant) {
-        let mut all = self.0.lock();
-        let first = || Waiters { since: Instant::now(), count: 0, failure: Arc::default() };
+        let mut all = self.awaited.lock();
+        let first = || match self.failed.remove(key) {
+            Some((_, (waiters, left))) if left.elapsed() < STUCK_AFTER => waiters,
+            _ => Waiters { since: Instant::now(), count: 0, failure: Arc::default() },
+        };
         let waiters = all.entry(key.clone()).or_insert_with(first);
         waiters.count += 1;
         let is_excess = waiters.count > MOST_WAITERS_WHILE_STUCK;
@@ -99,13 +109,16 @@ impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
     }
 }
 
-impl<K: Hash + Eq, E> Drop for Waiter<'_, K, E> {
+impl<K: Hash + Eq, E: Clone> Drop for Waiter<'_, K, E> {
     fn drop(&mut self) {
-        let mut all = self.fetches.0.lock();
+        let mut all = self.fetches.awaited.lock();
         let waiters = all.get_mut(self.key).expect("it stays while any waits");
         waiters.count -= 1;
-        if waiters.count == 0 {
-            all.remove(self.key);
+        if waiters.count == 0
+            && let Some((key, waiters)) = all.remove_entry(self.key)
+            && self.failure.borrow().is_some()
+        {
+            self.fetches.failed.insert(key, (waiters, Instant::now()));
         }
     }
 }
@@ -137,7 +150,7 @@ mod tests {
             (came, began.elapsed() - came, is_read)
         };
         let readers = join_all((0..6000).map(read)).await;
-        assert!(fetches.0.lock().is_empty());
+        assert!(fetches.awaited.lock().is_empty());
         readers
     }
 
