@@ -15,7 +15,7 @@ These twenty decisions matter most.
 
 ## Surviving faults
 
-7. [A restart proof in memory](restart-proof.md) tells a crash from a power cut.
+7. [A restart proof in memory](restart-proof.md) tells a crash from a power cut, also [across a restore](proofs-across-a-restore.md).
 8. [No timer accepts a possible loss](abandoning-nodes.md). Only an operator's order does.
 9. [Retention follows a clock that cannot leap](steady-clock.md), so it can end late but never early.
 10. [Each volume has a superblock](superblocks.md) that says whose it is and how far it has come.

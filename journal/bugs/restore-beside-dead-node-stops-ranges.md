@@ -1,11 +1,13 @@
-# A restore beside a dead storage node stops its ranges
+# A restore beside a dead storage node stopped its ranges
 
-Found by a model-run test of the operator's tools. It is open.
+Found by a model-run test of the operator's tools.
 
-**How it shows.** After `node resume` of the dead node, all others are up, but each range that had a voter on it waits. Only `node abandon` ends that.
+**How it showed.** After `node resume` of the dead node, all others were up, but each range that had a voter on it waited. Only `node abandon` ended that.
 
-**Cause.** A restore lifts every start above the new era. A restart proof takes a gap in the starts for a start that ran elsewhere, so every voter is unsure at once, as after a power cut.
+**Cause.** A restore lifts every start above the new era. A restart proof took a gap in the starts for a start that ran elsewhere, so every voter was unsure at once, as after a power cut. The recall of a lost end of control's log begins an era too.
 
-**Not fixed yet.** To keep the proof across an era, control must rule out that a copy of the disk ran after it. The stored views say only that a node has started, and not which start was its last. So that fix would let a proof vouch for an old image. It needs the latest start in what storage nodes store, or the word of the range's other voters. Neither was built.
+**Fix.** The range's other voters [vouch for the jump](../proofs-across-a-restore.md).
 
-**Test.** `test_a_restore_beside_a_dead_storage_node_serves` is expected to fail.
+**Cost.** A storage node's clean stop takes a second commit of control, and each start that a node hears of rewrites its proof in memory.
+
+**Tests.** `test_a_restore_beside_a_dead_storage_node_serves`, and in the model `a_proof_must_outlast_a_restore` and `rule_14_no_proof_vouches_for_an_old_image_after_a_restore`. The first used to stop the storage nodes while control ran. It now loses the voters first, as the disaster does, and demands a write.

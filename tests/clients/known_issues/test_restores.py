@@ -252,24 +252,24 @@ def test_a_job_ends_though_two_copies_of_a_chunk_are_under_a_lost_key(lab: Lab) 
     expect(is_proven, "the job gets no proof", sign="too-few-copies" in lab.blockers("acme"))
 
 
-@open_bug("restore-beside-dead-node-stops-ranges")
-def test_a_restore_beside_a_dead_storage_node_serves(lab: Lab) -> None:
-    lab.found(zones="abcde")
-    lab.bucket("acme").store(1)
+@pytest.mark.parametrize("zones", ["abc", "abcde"])
+def test_a_restore_beside_a_dead_storage_node_serves(lab: Lab, zones: str) -> None:
+    lab.found(zones=zones)
+    *living, dead = (f"storage-{number + 1}" for number in range(len(zones)))
+    bucket = lab.bucket("acme")
+    bucket.store(1)
     lab.settle()
     backup = back_up(lab, "backup")
-    lab.kill("storage-5")
+    for name in (dead, *VOTERS):
+        lab.kill(name)
     restore(lab, backup, backup, backup)
-    for name in (*VOTERS, *STORAGE, "storage-4"):
+    for name in (*VOTERS, *living):
         lab.dev("start", name, "--no-wait")
 
-    insist(lab, "node", "resume", "storage-5")
+    insist(lab, "node", "resume", dead)
 
-    require(within(60, lambda: lab.member("storage-1")["up"]), "the storage nodes did not start")
-    require(within(60, lambda: lab.member("storage-4")["up"]), "the storage nodes did not start")
-    has_waited = within(60, lambda: "no-quorum" in problems(lab))
-    is_stuck = has_waited and not within(20, lambda: "no-quorum" not in problems(lab))
-    expect(not is_stuck, "ranges have no leader")
+    require(within(60, lambda: all(lab.member(it)["up"] for it in living)), "they did not start")
+    expect(within(45, lambda: bucket.store(1, prefix="later-") or True), "ranges have no leader")
 
 
 def test_voters_of_another_restorer_join_a_control_that_serves(lab: Lab) -> None:

@@ -29,6 +29,7 @@ pub struct StorageParts {
     pub replicas: Replicas,
     pub gateway: Gateway,
     access_log: AccessLog,
+    memory: Option<Arc<dyn Disk>>,
     custodian: Custodian,
     repairing: AbortOnDropHandle<()>,
     finishing: AbortOnDropHandle<()>,
@@ -71,7 +72,7 @@ async fn join(member: MemberConfig, host: &Host, net: &Net) -> Result<Joined> {
     applicant.offer_memory(Arc::new(move || find_traces(&*folder)));
     let note_start = |Registered { disk, start, stopped_cleanly, .. }| {
         if let Some(memory) = host.memory.as_deref() {
-            keyfall_raft::note_start(memory, start);
+            keyfall_raft::note_start(memory, start, disk.era);
             keyfall_raft::pass_on_clean_stop(memory, disk.incarnation, start, stopped_cleanly);
             keyfall_raft::pass_on_first_start(memory, disk.incarnation, start);
         }
@@ -155,7 +156,7 @@ impl StorageParts {
             .context("cannot seal the catalog's rows, which needs their size in free space")?;
         let (store, ranges) = tokio::try_join!(
             Store::open(segments.clone(), member.clone()),
-            Ranges::start(net.clone(), member.clone(), host.data.clone(), host.memory),
+            Ranges::start(net.clone(), member.clone(), host.data.clone(), host.memory.clone()),
         )?;
         member.stamp_folder(VolumeKind::Segments, segments).await?;
         // This is the last wait, so the node serves nothing and drops no copy while half started.
@@ -211,6 +212,7 @@ impl StorageParts {
             replicas,
             gateway,
             access_log,
+            memory: host.memory,
             custodian,
             repairing,
             finishing,
@@ -228,7 +230,12 @@ impl StorageParts {
             tokio::task::yield_now().await;
         }
         tokio::join!(self.access_log.stop(), self.gateway.report_key_uses(), self.ranges.stop());
-        self.member.stop_cleanly().await;
+        // The restart proof outlasts a restore only if control cannot have recorded the stop.
+        let note = async {
+            self.member.rehearse_stop().await?;
+            self.memory.as_deref().map_or(Ok(()), keyfall_raft::note_clean_stop)
+        };
+        self.member.stop_cleanly_if(note).await;
         // Control may have come back just now, and takes a clean stop to have lost no use.
         self.gateway.report_key_uses().await;
     }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use keyfall_net::Net;
-use keyfall_types::{NodeId, Timestamp};
+use keyfall_types::{NodeId, Start, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -67,10 +67,16 @@ impl Host {
         mut config: HostConfig,
         factory: Arc<dyn Factory>,
     ) -> Result<Self, OpenError> {
-        let starts = Starts::numbered_by_control(net.me(), std::mem::take(&mut config.starts));
-        Self::open_with(net.clone(), config, factory, |wal| {
-            wal.proof.change(|lineage| lineage.follow_with(starts.of(net.me())));
-            starts
+        let (me, known) = (net.me(), std::mem::take(&mut config.starts));
+        Self::open_with(net, config, factory, |wal| {
+            let proof = wal.proof.clone();
+            proof.change(|lineage| {
+                // `note_start` has seen to any jump.
+                lineage.follow_with(known.get(&me).copied().unwrap_or_default(), Start(0));
+                lineage.note_starts(&known);
+            });
+            let keep = move |_, latest: &_| proof.change(|lineage| lineage.note_starts(latest));
+            Starts::numbered_by_control(me, known, Box::new(keep))
         })
         .await
     }

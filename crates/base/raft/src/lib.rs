@@ -39,5 +39,7 @@ pub use ids::{GroupKey, ReplicaId};
 pub use machine::{
     Applied, Entry, Factory, Machine, Position as LogPosition, SnapshotStream, log_owner,
 };
-pub use proof::{note_start, pass_on_clean_stop, pass_on_first_start, take_first_start};
+pub use proof::{
+    note_clean_stop, note_start, pass_on_clean_stop, pass_on_first_start, take_first_start,
+};
 pub use replica::vouch::LogTail;

@@ -48,12 +48,19 @@ impl Format for StopRecord {
 
 /// Tells a storage node's restart proof of a start that control has just registered. Without this, a
 /// process that dies before it opens its log would look like a copy that had run elsewhere.
-pub fn note_start(memory: &dyn Disk, start: Start) {
+pub fn note_start(memory: &dyn Disk, start: Start, era: Start) {
     if let Ok(Some(mut lineage)) = memory.load::<Lineage>(LINEAGE) {
-        lineage.follow_with(start);
+        lineage.follow_with(start, era);
         // The next start then finds a gap, which is safe.
         _ = store(memory, &lineage);
     }
+}
+
+/// Call it once a storage node's log has stopped. Control must not record the stop unless this succeeds.
+pub fn note_clean_stop(memory: &dyn Disk) -> io::Result<()> {
+    let Ok(Some(mut lineage)) = memory.load::<Lineage>(LINEAGE) else { return Ok(()) };
+    lineage.note_clean_stop();
+    store(memory, &lineage).or_else(|_| memory.remove(LINEAGE))
 }
 
 /// In memory. Every start since a clean stop that control recorded, or since the very first, up to this
@@ -185,7 +192,7 @@ impl Proof {
     pub fn forget(&self, group: GroupKey) {
         self.distrust_stop_record();
         self.change(|lineage| {
-            lineage.floors.remove(&group);
+            lineage.forget(group);
             lineage.shortened.remove(&group);
         });
     }
@@ -194,7 +201,7 @@ impl Proof {
     pub fn note_shortened(&self, group: GroupKey) {
         self.distrust_stop_record();
         self.change(|lineage| {
-            lineage.floors.remove(&group);
+            lineage.forget(group);
             lineage.shortened.insert(group);
         });
     }

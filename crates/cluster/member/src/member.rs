@@ -13,7 +13,9 @@ use keyfall_proto::control::{ControlError, ControlResult, KeyReport, NodeLoad, S
 use keyfall_proto::lease::{CleanReport, HasLease, StopCleanly};
 use keyfall_proto::view::{ClusterView, Credential};
 use keyfall_sched::Scheduler;
-use keyfall_types::{Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp};
+use keyfall_types::{
+    DiskCounter, Incarnation, KeyVersion, NodeId, Revision, Start, TenantId, Timestamp,
+};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tokio::sync::{Notify, SetOnce, watch};
@@ -458,8 +460,22 @@ impl Member {
         drop(keepers);
     }
 
+    /// Succeeds if control would record a clean stop now. It is told of a start that no node has.
+    pub async fn rehearse_stop(&self) -> io::Result<()> {
+        self.tell_of_stop(StopCleanly { start: Start(0), counter: DiskCounter(0) }).await
+    }
+
+    async fn tell_of_stop(&self, stop: StopCleanly) -> io::Result<()> {
+        timeout(STOP_LIMIT, self.call_control(stop)).await?.map_err(io::Error::other)
+    }
+
     /// Call this once everything is synced. If control cannot be told, the stop counts as a crash.
     pub async fn stop_cleanly(&self) {
+        self.stop_cleanly_if(async { Ok(()) }).await;
+    }
+
+    /// As [`Self::stop_cleanly`], but tells control only if `prepare` succeeds.
+    pub async fn stop_cleanly_if(&self, prepare: impl Future<Output = io::Result<()>>) {
         self.halt();
         if self.is_fake() {
             return;
@@ -467,8 +483,8 @@ impl Member {
         let record = async {
             self.shared.stamp_all().await;
             let counter = self.shared.advance_counter().await?;
-            let call = self.call_control(StopCleanly { start: self.start(), counter });
-            timeout(STOP_LIMIT, call).await?.map_err(io::Error::other)
+            prepare.await?;
+            self.tell_of_stop(StopCleanly { start: self.start(), counter }).await
         };
         if let Err(error) = record.await {
             tracing::info!(%error, "control did not record the clean stop");

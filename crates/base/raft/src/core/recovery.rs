@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keyfall_types::{NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::lineage::Lineage;
+use super::lineage::{Jump, Lineage};
 use super::terms::term_after_gap;
 use crate::machine::{Members, Position};
 use crate::{GroupKey, ReplicaId};
@@ -69,6 +69,26 @@ pub struct PeerState {
     pub parent: Option<(GroupKey, u64)>,
     /// See [`super::starts::Starts::for_recovery`].
     pub starts: Vec<(NodeId, Start)>,
+    /// The log is complete, unless its node has had a start within this.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub jump: Option<Jump>,
+    /// See [`Lineage::heard_starts`].
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub heard_starts: Vec<(NodeId, Start)>,
+}
+
+impl PeerState {
+    /// Adds what the restart proof knows of jumps.
+    pub fn with_jumps(self, lineage: &Lineage, group: GroupKey) -> Self {
+        let is_in_doubt = self.condition != LogCondition::Complete;
+        let jump = lineage.jump_in_doubt(group, self.last).filter(|_| is_in_doubt);
+        let heard_starts = lineage.heard_starts(self.members.all().iter().map(|it| it.node));
+        Self { jump, heard_starts, ..self }
+    }
+
+    fn starts_of(&self, node: NodeId) -> impl Iterator<Item = Start> {
+        self.heard_starts.iter().filter(move |(of, _)| *of == node).map(|(_, start)| *start)
+    }
 }
 
 /// One round of asking. A first round finds out who answers, and a second has the rest withdrawn.
@@ -177,7 +197,26 @@ impl Round {
             || believed.iter().any(|peer| self.witnesses.contains(&peer.node));
         let has_majority = is_witnessed && members.is_quorum(&believed);
         !members.configs.is_empty()
-            && (has_everybody || has_majority || members.overlaps_every_quorum(self.me, &believed))
+            && (has_everybody
+                || has_majority
+                || members.overlaps_every_quorum(self.me, &believed)
+                || members.is_quorum(&self.complete_logs_across_jumps()))
+    }
+
+    /// The logs that are complete if these peers are a majority, since one of them would then know of
+    /// any start within a jump. None unless a proof has jumped.
+    fn complete_logs_across_jumps(&self) -> BTreeSet<ReplicaId> {
+        let voters = self.members().voters();
+        let jumped = self.peers(|peer, state| {
+            let mut heard = self.answers.values().flat_map(|other| other.starts_of(peer.node));
+            voters.contains(&peer)
+                && state.jump.is_some_and(|jump| !heard.any(|start| jump.skips(start)))
+        });
+        self.peers(|peer, state| {
+            !jumped.is_empty()
+                && (jumped.contains(&peer) || state.condition == LogCondition::Complete)
+                && jumped.iter().all(|other| state.starts_of(other.node).next().is_some())
+        })
     }
 
     fn complete_logs(&self) -> BTreeSet<ReplicaId> {

@@ -56,9 +56,9 @@ pub struct Starts {
 
 impl Starts {
     /// For a storage node. `latest` has its own start too.
-    pub fn numbered_by_control(me: NodeId, latest: BTreeMap<NodeId, Start>) -> Self {
+    pub fn numbered_by_control(me: NodeId, latest: BTreeMap<NodeId, Start>, keep: Keep) -> Self {
         Self {
-            keep: Box::new(|_, _| ()),
+            keep,
             has_resumed: AtomicBool::new(false),
             me,
             own: latest.get(&me).unwrap_or(&UNKNOWN).0.into(),
@@ -76,7 +76,7 @@ impl Starts {
         keep: Keep,
     ) -> Self {
         let (latest, opened_at) = (RwLock::new(stored), Some(opened_at));
-        Self { keep, latest, opened_at, ..Self::numbered_by_control(me, BTreeMap::new()) }
+        Self { latest, opened_at, ..Self::numbered_by_control(me, BTreeMap::new(), keep) }
     }
 
     /// Goes on from an earlier process, with its number and what it knew. False if a later start is known.

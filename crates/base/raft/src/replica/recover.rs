@@ -246,15 +246,15 @@ impl Replica {
         let parent = self.machine.parent();
         let state = self.raft.with_raft_state(move |state| {
             let last = state.log_ids.last().copied().map(engine::position);
-            PeerState {
+            let state = PeerState {
                 term: state.vote_ref().leader_id.term,
                 last,
                 members: engine::members(state.membership_state.effective()),
-                uncleared: BTreeSet::new(),
                 condition: recovery.condition(last, proof.vouches_for(key, last), is_suspect),
                 parent,
-                starts: Vec::new(),
-            }
+                ..PeerState::default()
+            };
+            proof.read(|lineage| state.with_jumps(lineage, key))
         });
         state.await.map_err(Refusal::failed)
     }

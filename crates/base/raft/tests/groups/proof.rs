@@ -141,7 +141,7 @@ async fn the_proof_outlasts_kills_at_any_step_of_a_write_or_a_start() {
             cluster.disks.insert(2, cluster.disks[&2].crash());
             if let Some(start) = cluster.starts.get(&NodeId(2)).filter(|_| cluster.starts_are_known)
             {
-                keyfall_raft::note_start(&cluster.memories[&2], *start);
+                keyfall_raft::note_start(&cluster.memories[&2], *start, keyfall_types::Start(0));
             }
             writing.abort();
             cluster.start(2).await;
@@ -252,7 +252,7 @@ async fn a_start_that_dies_before_it_opens_its_log_does_not_pass_for_a_copy() {
     cluster.kill(2).await;
     let start = cluster.starts.get_mut(&NodeId(2)).unwrap();
     *start = start.next();
-    keyfall_raft::note_start(&cluster.memories[&2], *start);
+    keyfall_raft::note_start(&cluster.memories[&2], *start, keyfall_types::Start(0));
     cluster.start(2).await;
     cluster.commits_at_once("b").await;
 }

@@ -10,6 +10,7 @@ mod machines;
 mod protocol;
 mod reads;
 mod recovering;
+mod restores;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,6 +65,9 @@ enum Flaw {
     AbandoningNeedsNoMajority,
     AbandoningAsksOnlyKnownVoters,
     SilentNodesHaveNoReplica,
+    NoProofJumps,
+    JumpsNeedNoWitness,
+    RecordedStopsJump,
 }
 
 /// What a seed does about silent voters.
@@ -231,6 +235,7 @@ struct World {
     abandoned: (BTreeSet<Node>, BTreeSet<Node>),
     /// The latest start of each storage node.
     control: BTreeMap<NodeId, Start>,
+    era: Start,
     processes: Vec<Process>,
     twins: BTreeMap<Node, Twin>,
     /// No call reaches these.
@@ -280,6 +285,7 @@ impl World {
             are_key_voters,
             abandoned: (abandoned, BTreeSet::new()),
             control: (0..nodes).map(|node| (NodeId(node), Start(0))).collect(),
+            era: Start(0),
             processes: (0..nodes).map(|_| Process::before_the_first()).collect(),
             twins: BTreeMap::new(),
             dead: BTreeSet::new(),
@@ -470,7 +476,8 @@ impl World {
         Ok(())
     }
 
-    /// A minority dies for good. The others must outlast being killed, and a clean reboot of one.
+    /// A minority dies for good. The others must outlast being killed, a clean reboot of one, and a
+    /// restore of control.
     fn finish_beside_the_dead(&mut self) -> Verdict {
         // The leader may only now hear of its own copy, and the others then need a new one to catch up.
         self.catch_up()?;
@@ -489,7 +496,12 @@ impl World {
         self.finish(PARENT).or(Err("a kill beside a dead voter stops the group"))?;
         self.catch_up()?;
         self.restart(living[0], Ending::Stop { reboots: true });
-        self.finish(PARENT).or(Err("a reboot beside a dead voter stops the group"))
+        self.finish(PARENT).or(Err("a reboot beside a dead voter stops the group"))?;
+        if !self.are_key_voters {
+            self.catch_up()?;
+            self.restore_control();
+        }
+        self.finish(PARENT).or(Err("a restore beside a dead voter stops the group"))
     }
 }
 
@@ -609,5 +621,6 @@ the_model_finds! {
     abandoning_must_leave_a_gap_in_the_terms: AbandoningLeavesNoGap,
     abandoning_must_take_a_majority: AbandoningNeedsNoMajority,
     abandoning_must_search_for_later_voters: AbandoningAsksOnlyKnownVoters,
+    a_proof_must_outlast_a_restore: NoProofJumps,
     the_search_must_wait_for_every_node: SilentNodesHaveNoReplica,
 }

@@ -21,14 +21,14 @@ impl World {
     }
 
     /// Until the event ends, `node` hears a bare majority.
-    fn cut_off_a_minority(&mut self, node: Node) {
+    pub(super) fn cut_off_a_minority(&mut self, node: Node) {
         let others = (0..self.voters).filter(|other| *other != node);
         let cut_off = others.sample(&mut self.random, self.voters as usize / 2);
         (self.dead, self.slow) = (cut_off.into_iter().collect(), BTreeSet::new());
     }
 
     /// The node recovers, and tries to lead and commit.
-    fn work(&mut self, node: Node) -> Verdict {
+    pub(super) fn work(&mut self, node: Node) -> Verdict {
         self.recover_fully(node, PARENT);
         for _ in 0..2 {
             self.campaign(node, PARENT)?;

@@ -38,7 +38,7 @@ pub(super) fn key(group: usize) -> GroupKey {
 
 impl Process {
     pub fn before_the_first() -> Self {
-        let starts = Starts::numbered_by_control(NodeId(0), BTreeMap::new());
+        let starts = Starts::numbered_by_control(NodeId(0), BTreeMap::new(), Box::new(|_, _| ()));
         Self { starts, lineage: Arc::default(), unconfirmed_stop: None }
     }
 }
@@ -60,7 +60,10 @@ impl World {
             self.memories[node as usize][group] = memory;
         }
         let stays_up = matches!(ending, Ending::Kill | Ending::Stop { reboots: false });
-        let kept = self.process(node).lineage.lock().clone();
+        let mut kept = self.process(node).lineage.lock().clone();
+        if stops && !self.are_key_voters && is_latest {
+            kept.note_clean_stop();
+        }
         self.start(
             node,
             if stays_up && !self.has(Flaw::NoProof) { kept } else { Lineage::default() },
@@ -99,17 +102,21 @@ impl World {
             self.number_own_start(me, earlier, &lineage)
         } else {
             let start = self.control.entry(me).or_default();
-            *start = start.next();
+            *start = self.era.max(*start).next();
             if self.flaw == Some(Flaw::ProofSpansOtherStarts) {
                 lineage.lock().start = *start;
             }
-            lineage.lock().follow_with(*start);
+            let era = if self.flaw == Some(Flaw::NoProofJumps) { Start(0) } else { self.era };
+            lineage.lock().follow_with(*start, era);
             let is_first = *start == Start(1) && !self.has(Flaw::FirstStartsAreDoubted);
             let is_new = |it: &Stored| is_first || self.has(Flaw::UnusedLogsAreNew) && it.term == 0;
             if self.stored(node, PARENT).is_some_and(is_new) {
                 lineage.lock().note_first_life(key(PARENT));
             }
-            Starts::numbered_by_control(me, self.control.clone())
+            lineage.lock().note_starts(&self.control);
+            let kept_in = lineage.clone();
+            let keep = move |_, latest: &_| kept_in.lock().note_starts(latest);
+            Starts::numbered_by_control(me, self.control.clone(), Box::new(keep))
         };
         for group in [PARENT, CHILD] {
             if let RecoveryState::Recovered { floor } = self.memory(node, group).recovery {

@@ -12,7 +12,12 @@ impl World {
         let split = self.committed[PARENT].iter().position(|entry| entry.splits);
         let parent = split.filter(|_| group == CHILD && last.is_some());
         let parent = parent.map(|at| (key(PARENT), at as u64 + 1));
-        PeerState { term, last, members, condition, parent, ..PeerState::default() }
+        let state = PeerState { term, last, members, condition, parent, ..PeerState::default() };
+        let mut state = state.with_jumps(&self.process(node).lineage.lock(), key(group));
+        if self.has(Flaw::JumpsNeedNoWitness) {
+            state.heard_starts.iter_mut().for_each(|(_, start)| *start = Start(0));
+        }
+        state
     }
 
     /// What `peer` tells `node`, who learns its starts.
