@@ -166,7 +166,7 @@ pub async fn change_node(cluster: &Cluster, node: NodeId, change: NodeChange) ->
 }
 
 /// Unless it `names_the_disk`, an order for disk 0 means the whole node.
-async fn change_by_name(
+pub(crate) async fn change_by_name(
     cluster: &Cluster,
     node: NodeId,
     names_the_disk: bool,

@@ -115,6 +115,12 @@ pub async fn run(code: Code) -> Report {
         let codes = copies.chunks_of(piece).into_iter().map(|chunk| Code::of_group(chunk.group));
         codes.filter(|it| *it != Code::Copies).for_each(|_| cluster.trace.note("coded-chunk", ()));
     }
+    if rand::random_bool(0.25)
+        && nemesis::outlast_a_restore(&cluster, &clients, tenant, TIME_TO_COME_TO_REST).await
+    {
+        operator::reprotect(&cluster, tenant).await.expect("P6: a restored control takes an order");
+        oracle::come_to_rest(&cluster, &clients, TIME_TO_COME_TO_REST).await;
+    }
     cluster.trace.note("end", rand::random::<u64>());
     Report { trace_hash: cluster.trace.hash(), counts: cluster.trace.counts() }
 }

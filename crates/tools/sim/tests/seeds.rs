@@ -24,6 +24,7 @@ fn every_promise_holds_for_the_first_seeds() {
         "old-disk",
         "rot",
         "several-disks",
+        "restore",
         "routine-certificate",
         "leak-during-routine-job",
         "refused-as-suspended",

@@ -38,7 +38,9 @@ impl Cluster {
     pub fn state(&self) -> State {
         let applied = self.key_nodes().into_iter().filter_map(|node| node.applied_state());
         let mut furthest = self.control.furthest.lock();
-        if let Some(newer) = applied.filter(|at| at.0 > furthest.0).max_by_key(|at| at.0) {
+        // A restored control begins another log.
+        let place = |(index, state): &AppliedState| (state.progress().era, *index);
+        if let Some(newer) = applied.filter(|at| place(at) > place(&furthest)).max_by_key(place) {
             *furthest = newer;
         }
         furthest.1.clone()

@@ -4,6 +4,7 @@ mod losses;
 mod outage;
 mod passing;
 mod power_cut;
+mod restore;
 mod splits;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use self::losses::{Loss, Losses};
 pub use self::outage::{outlast_a_defect, outlast_an_outage};
 use self::passing::Passing;
 pub use self::passing::heal;
+pub use self::restore::outlast_a_restore;
 use crate::cluster::{Cluster, Node};
 use crate::{one_of, pick, random_ms};
 

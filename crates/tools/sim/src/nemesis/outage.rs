@@ -114,7 +114,7 @@ pub async fn outlast_a_defect(cluster: &Arc<Cluster>, tenant: TenantId, limit: D
 }
 
 /// Otherwise only an operator can end the wait.
-fn can_do_without(cluster: &Cluster, lost: &[Arc<Node>]) -> bool {
+pub(super) fn can_do_without(cluster: &Cluster, lost: &[Arc<Node>]) -> bool {
     let state = cluster.state();
     let stays = |id| lost.iter().all(|node| node.id != id);
     let mut ranges = state.placement.directory().onward_from(&Default::default());
