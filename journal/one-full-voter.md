@@ -25,4 +25,8 @@ It stays as it is. What can be had for nothing is that an operator who follows t
 With 1,900 objects written beside a full 256 MiB disk, `node list` showed the node as `member (settling)` with `TROUBLE: space`, and `status` had a problem. But that came only from its segments.
 A node whose `catalog/` alone was full counted as settled, and is now not. `a_node_whose_catalog_has_no_space_is_not_settled` fails without that.
 
-Both expected failures stay, as limits that take a full disk and a second fault, or a reserve that is used up.
+## Where there is a spare node
+
+The range's leader now moves a voter that refuses entries to a node with space, if the zones stay as safe. Control's planner was the other place for that. But control knows only that a node is full, and would have moved ranges off at that very line, and back once that had made space. The leader knows the lower line at which a voter pauses, so the gap between the two keeps ranges from going back and forth. Control also gives no new range to a node whose catalog has a full volume of its own.
+
+`test_a_spare_node_takes_the_votes_of_a_full_one` shows it. Both expected failures stay, on three nodes.

@@ -154,8 +154,8 @@ def delete_beside_a_full_voter(lab: Lab, *, has_ballast: bool) -> None:
     expect(has_space, f"it has {free_bytes(lab, 'storage-3') // MIB} MiB free, and no object")
 
 
-def leave_a_full_voter_behind(lab: Lab) -> Bucket:
-    found_on_small_disks(lab, 256)
+def leave_a_full_voter_behind(lab: Lab, zones: str = "abc") -> Bucket:
+    found_on_small_disks(lab, 256, zones=zones)
     bucket = lab.bucket("acme")
     take_space(lab, "storage-3", leave=7 * MIB)  # Just under half the headroom.
     time.sleep(3)
@@ -192,6 +192,20 @@ def test_a_range_serves_with_one_voter_down_and_another_full_and_behind(lab: Lab
 
     is_behind = free_bytes(lab, "storage-3") < 8 * MIB
     expect(within(20, is_served), "two of three nodes are up, and serve nothing", sign=is_behind)
+
+
+@pytest.mark.time_limit(240)
+def test_a_spare_node_takes_the_votes_of_a_full_one(lab: Lab) -> None:
+    bucket = leave_a_full_voter_behind(lab, "abcd")
+
+    def has_moved() -> bool:
+        (lab.data("storage-3") / "foreign").rename(lab.data("storage-3") / f"foreign-{time.time()}")
+        take_space(lab, "storage-3", leave=3 * MIB)  # With whatever the node has freed.
+        return bool(lab.member("storage-3")["ranges"] == 0)
+
+    expect(within(60, has_moved, 1), "ranges keep a voter that takes no entries")
+    lab.kill("storage-2")
+    expect(within(30, lambda: bucket.send("DELETE", "1").status == 204), "the range has stopped")
 
 
 @pytest.mark.time_limit(180)

@@ -48,7 +48,6 @@ def test_a_health_check_may_begin_with_a_proxy_header(lab: Lab) -> None:
     expect(passes(PROXY_HEADER), "the check of a ready node fails")
 
 
-@open_bug("second-eviction-stops-ranges")
 def test_no_eviction_stops_ranges_unasked(lab: Lab) -> None:
     """The new nodes are frozen within their leases, so that no range can move to them."""
     lab.found("lease=40s")

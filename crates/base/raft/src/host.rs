@@ -229,6 +229,11 @@ impl Host {
         destroyed.await.unwrap_or(Err(RaftError::Stopped))
     }
 
+    /// Whether this replica was here, and has left its group for good.
+    pub fn has_destroyed(&self, key: GroupKey, id: ReplicaId) -> bool {
+        self.is_mine(id) && self.0.context.wal.was_destroyed(key, id.serial)
+    }
+
     /// Makes this node's replica the group's only voter, with its whole log. Whatever only the others
     /// held is lost. The replica gets a new id, so the former voters cannot reach it, and the owner
     /// must keep them from serving. The old handle reports `removed`.

@@ -6,10 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keyfall_proto::catalog::{NO_REPLICA, Position, RangeDescriptor, Span};
 use keyfall_proto::operator::{RebuildReplica, ReplicaReport};
-use keyfall_types::{Incarnation, NodeId};
+use keyfall_types::{Incarnation, NodeId, Start};
 
 use crate::planner::Loads;
 use crate::state::State;
+
+/// No node has it, so a voter on it counts as lost.
+const NO_SUCH_DISK: Incarnation = Incarnation(u32::MAX - 1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rebuild {
@@ -22,8 +25,18 @@ pub struct Rebuild {
     pub undoes_merge: bool,
 }
 
+impl Rebuild {
+    fn without_replica(span: Span, lost: BTreeSet<NodeId>) -> Self {
+        Self { span, lost, survivor: None, has_voter: false, undoes_merge: false }
+    }
+}
+
 fn is_gone(state: &State, node: NodeId) -> bool {
     state.view.is_evicted(node) || state.view.is_abandoned(node)
+}
+
+fn has_had_another_disk(state: &State, node: NodeId) -> bool {
+    state.view.nodes.get(&node).is_some_and(|it| it.incarnation > Incarnation::FIRST)
 }
 
 fn is_lost(state: &State, (id, disk): (NodeId, Incarnation)) -> bool {
@@ -82,7 +95,10 @@ pub fn voter_sets<'a>(
     });
     let reported = current.flat_map(|(listed, report)| {
         report.sets().iter().map(|set| {
-            let (voters, incarnations) = set.iter().copied().unzip();
+            let disk_of = |(id, disk): &(NodeId, Incarnation)| {
+                (*id, if report.departed.contains(id) { NO_SUCH_DISK } else { *disk })
+            };
+            let (voters, incarnations) = set.iter().map(disk_of).unzip();
             Cow::Owned(RangeDescriptor { voters, incarnations, ..listed.clone() })
         })
     });
@@ -125,6 +141,7 @@ impl<'a> Found<'a> {
                 Some(voter) => voter.log_end <= candidate.log_end,
                 None => {
                     candidate.sets() == best.sets()
+                        && !candidate.departed.contains(node)
                         && !has_left(state, &best.range, *node, has_answered(*node))
                 }
             };
@@ -147,6 +164,16 @@ fn has_left(state: &State, known: &RangeDescriptor, node: NodeId, has_answered: 
     })
 }
 
+/// After a change of voters that neither this replica nor control has heard of, any node may have had a vote.
+fn unknown_voters(state: &State, best: &ReplicaReport) -> Vec<NodeId> {
+    let listed = state.placement.directory().onward_from(&best.range.span.start).next();
+    if best.departed.is_empty() || listed.is_some_and(|it| it.generation > best.range.generation) {
+        return Vec::new();
+    }
+    let started = state.view.gateways().filter(|(_, node)| node.start > Start(0));
+    started.map(|(id, _)| *id).filter(|id| !state.view.is_evicted(*id)).collect()
+}
+
 /// What is left of a lost range's entry once a part has been rebuilt, if that was before format 6. It
 /// names no disks, like the other half of a split, but no living range has its rows.
 fn remnants<'a>(
@@ -155,10 +182,7 @@ fn remnants<'a>(
     living: &[&RangeDescriptor],
 ) -> impl Iterator<Item = (&'a RangeDescriptor, BTreeSet<NodeId>)> {
     let is_gone = |node: &NodeId| is_gone(state, *node);
-    let has_changed = move |node: &NodeId| {
-        is_gone(node)
-            || state.view.nodes.get(node).is_some_and(|it| it.incarnation > Incarnation::FIRST)
-    };
+    let has_changed = move |node: &NodeId| is_gone(node) || has_had_another_disk(state, *node);
     let remnants =
         state.placement.directory().onward_from(&Position::default()).filter(move |range| {
             range.incarnations.is_empty()
@@ -219,11 +243,17 @@ pub fn plan(
     let lost_ranges: Vec<_> = lost_ranges.chain(remnants(state, replicas, &living)).collect();
     let is_alive = |at: &&RangeDescriptor| lost_ranges.iter().all(|(lost, _)| lost != at);
     let mut rebuilds = Vec::new();
-    for (node, ReplicaReport { range, voters, has_unapplied_merge, .. }) in stopped.values() {
+    for (node, best @ ReplicaReport { range, voters, has_unapplied_merge, .. }) in stopped.values()
+    {
         // The disks of voters that it has never heard of must not come back as a majority either.
         let entries = lost_ranges.iter().filter(|(at, _)| at.span.intersect(&range.span).is_some());
         let later_voters = entries.flat_map(|(at, _)| disks(at));
-        let lost = lost_among(state, voters.iter().copied().chain(later_voters));
+        let mut lost = lost_among(state, voters.iter().copied().chain(later_voters));
+        let unknown_voters = unknown_voters(state, best);
+        lost.extend(unknown_voters.iter().filter(|id| {
+            let is_empty = replicas.contains_key(id) && !found[&range.id].0.contains_key(id);
+            state.view.is_abandoned(**id) || is_empty && has_had_another_disk(state, **id)
+        }));
         if lost.is_empty() {
             continue;
         }
@@ -240,6 +270,7 @@ pub fn plan(
             continue;
         }
         ensure_heard(&voters.iter().map(|(node, _)| *node).collect::<Vec<_>>(), &lost)?;
+        ensure_heard(&unknown_voters, &lost)?;
         let alive = listed.iter().copied().filter(is_alive);
         let children = hosted().filter(overlaps).chain(alive).filter(|other| {
             other.span.start > range.span.start && other.generation > range.generation
@@ -270,15 +301,8 @@ pub fn plan(
         let newer =
             living.iter().filter(|at| at.id == range.id || at.generation > range.generation);
         let covered = rebuilds.iter().map(|one| &one.span).chain(newer.map(|at| &at.span));
-        for span in uncovered(&range.span, covered) {
-            rebuilds.push(Rebuild {
-                span,
-                lost: lost.clone(),
-                survivor: None,
-                has_voter: false,
-                undoes_merge: false,
-            });
-        }
+        let spans = uncovered(&range.span, covered);
+        rebuilds.extend(spans.into_iter().map(|span| Rebuild::without_replica(span, lost.clone())));
     }
     rebuilds.sort_by(|a, b| a.span.start.cmp(&b.span.start));
     Ok(rebuilds)

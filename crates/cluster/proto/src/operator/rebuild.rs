@@ -83,6 +83,9 @@ pub struct ReplicaReport {
     /// Its log has a merge that it has not applied. Only the answer to [`ListReplicas`] says so.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub has_unapplied_merge: bool,
+    /// Those of `voters` that say that they have left the range, by a change that this log lacks.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub departed: Vec<NodeId>,
 }
 
 impl ReplicaReport {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyfall_proto::catalog::{Position, RangeDescriptor};
+use keyfall_proto::standing::Work;
 use keyfall_proto::view::Membership;
 use keyfall_types::{NodeId, RangeId};
 use tokio::time::Instant;
@@ -34,10 +35,14 @@ fn same_nodes(a: &[NodeId], b: &[NodeId]) -> bool {
 
 impl Placements {
     pub fn place(&mut self, state: &State, range: &RangeDescriptor) -> Vec<NodeId> {
+        let has_space = |id: NodeId| {
+            let standing = state.members.get(&id).and_then(|record| record.standing.as_ref());
+            state.view.has_space(id)
+                && standing.is_none_or(|it| !it.troubles.contains_key(&Work::CatalogSpace))
+        };
         // A new replica must hear from most voters before it takes entries, and one that limps may never.
         let is_good = |id: NodeId| {
-            state.view.has_space(id)
-                && (state.view.condition(id).limp.is_none() || range.voters.contains(&id))
+            has_space(id) && (state.view.condition(id).limp.is_none() || range.voters.contains(&id))
         };
         let is_ready =
             |id: &NodeId| is_good(*id) && state.view.nodes[id].membership == Membership::Member;
@@ -67,8 +72,7 @@ impl Placements {
         // A voter that limps is better than a missing one, or a crowded zone.
         let is_short = to.iter().filter(|id| stays(id)).count() < planner::voters_wanted(state);
         if is_short || !state.view.outlast_a_zone(&to) {
-            let any =
-                planner::place_range(state, &range.voters, load, |id| state.view.has_space(id));
+            let any = planner::place_range(state, &range.voters, load, has_space);
             if is_short || state.view.outlast_a_zone(&any) {
                 to = any;
             }

@@ -72,8 +72,9 @@ impl Reporter {
         Some(self.on_node(node, "names-withheld", advice))
     }
 
-    /// Evicting this running node as well would leave a range no majority that gets names. Such a range
-    /// cannot even replace its voters, so it would stay down with every node up.
+    /// Evicting this node as well would leave a range no majority that gets names. Such a range cannot
+    /// even replace its voters, so it would stay down with every node up. A node that is down may
+    /// return, so it counts like any other.
     pub fn would_stop_ranges(&self, node: NodeId) -> Option<Blocker> {
         let view = &self.state.view;
         if !self.would_lose_names(node) {
@@ -82,7 +83,7 @@ impl Reporter {
         let mut earlier = BTreeSet::new();
         let ranges = self.state.placement.directory().onward_from(&Position::default());
         for range in ranges.filter(|range| range.voters.contains(&node)) {
-            let mut denied = self.present_voters(range);
+            let mut denied = self.remaining_voters(range);
             denied.retain(|id| view.is_denied_names(*id));
             if range.voters.len() - denied.len() - 1 <= range.voters.len() / 2 {
                 earlier.extend(denied);
@@ -92,7 +93,9 @@ impl Reporter {
     }
 
     fn would_lose_names(&self, node: NodeId) -> bool {
-        !self.state.view.condition(node).barred && !self.seems_down(node)
+        let view = &self.state.view;
+        // While a restored control waits, its directory may be of any age.
+        !view.condition(node).barred && !view.is_abandoned(node) && !view.awaits_disks()
     }
 
     /// The same question for the ranges' replicas, and the nodes to ask. `None` for a lone eviction.
@@ -100,9 +103,11 @@ impl Reporter {
     pub fn eviction_check(&self, node: NodeId) -> Option<(CheckEviction, BTreeSet<NodeId>)> {
         let view = &self.state.view;
         let others = || view.gateways().map(|(id, _)| *id).filter(|id| *id != node);
-        let denied = others().filter(|id| view.is_denied_names(*id) && !self.seems_down(*id));
+        let denied = others().filter(|id| view.is_denied_names(*id) && !view.is_abandoned(*id));
         let question = CheckEviction { node, denied: denied.collect() };
-        let asked = others().filter(|id| self.would_lose_names(*id) && !view.is_evicted(*id));
+        let asked = others().filter(|id| {
+            self.would_lose_names(*id) && !self.seems_down(*id) && !view.is_evicted(*id)
+        });
         let is_due = self.would_lose_names(node) && !question.denied.is_empty();
         is_due.then(|| (question, asked.collect()))
     }
@@ -119,10 +124,16 @@ impl Reporter {
 
     /// Those that are up, on the disk that the range knows.
     fn present_voters(&self, range: &RangeDescriptor) -> Vec<NodeId> {
+        self.remaining_voters(range).into_iter().filter(|id| !self.seems_down(*id)).collect()
+    }
+
+    /// Those that are on the disk that the range knows, or may return on it.
+    fn remaining_voters(&self, range: &RangeDescriptor) -> Vec<NodeId> {
         let is_present = |(index, id): &(usize, NodeId)| {
             self.state.view.nodes.get(id).is_some_and(|node| {
                 let disk = range.incarnations.get(*index).filter(|disk| **disk != NO_REPLICA);
-                !self.seems_down(*id) && disk.is_none_or(|disk| *disk == node.incarnation)
+                !self.state.view.is_abandoned(*id)
+                    && disk.is_none_or(|disk| *disk == node.incarnation)
             })
         };
         range.voters.iter().copied().enumerate().filter(is_present).map(|(_, id)| id).collect()

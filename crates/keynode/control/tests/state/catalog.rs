@@ -67,6 +67,7 @@ fn plan_with(world: &World, hosted: &[&RangeDescriptor]) -> Vec<(Span, Option<Ra
         log_end: (1, 1),
         voter_sets: Vec::new(),
         has_unapplied_merge: false,
+        departed: Vec::new(),
     };
     let replicas = [(11, Vec::new()), (12, Vec::new()), (13, hosted.iter().map(report).collect())];
     let plan = rebuilds::plan(&world.state, &replicas.map(|(id, all)| (NodeId(id), all)).into());
@@ -141,6 +142,7 @@ fn a_replica_that_a_move_has_left_behind_is_no_remaining_voter() {
             log_end: (1, 1),
             voter_sets: Vec::new(),
             has_unapplied_merge: has_voter,
+            departed: Vec::new(),
         };
         let replicas = [(11, vec![]), (12, vec![]), (13, vec![outdated]), (17, vec![])];
         let replicas = replicas.map(|(id, all)| (NodeId(id), all)).into();

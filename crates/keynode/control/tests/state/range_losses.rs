@@ -92,6 +92,7 @@ impl History {
         let applied = end.saturating_sub(usize::from(!has_applied_all)).min(self.committed);
         ReplicaReport {
             has_unapplied_merge: false,
+            departed: Vec::new(),
             range: self.descriptor(applied),
             voters: disks(&members(&self.log[end])),
             log_end: (1, end as u64),
@@ -148,6 +149,34 @@ fn a_range_is_rebuilt_from_its_best_replica_exactly_if_it_can_elect_no_leader() 
         assert!(problems.iter().any(|it| it.kind == "range-lost"), "{case}");
     }
     assert!(rebuilt > 500, "{rebuilt}");
+}
+
+#[test]
+fn a_range_is_rebuilt_after_a_move_that_neither_its_survivor_nor_control_has_heard_of() {
+    // The range moved on to 12 and 15, or to 15 and 16, and those have lost their disks.
+    for (departed, wiped) in [(&[13][..], [12, 15]), (&[12, 13], [15, 16])] {
+        let mut world = World::new(7);
+        let (log, ends) = (vec![vec![[11, 12, 13].into()]], [(11, 0)].into());
+        let history = History { log, committed: 0, ends };
+        world.apply(Command::Ranges(vec![history.descriptor(0)])).unwrap();
+        wiped.into_iter().for_each(|node| _ = world.wipe(node));
+        let departed = departed.iter().copied().map(NodeId).collect();
+        let survivor = vec![ReplicaReport { departed, ..history.report(0, true) }];
+        let mut replicas = BTreeMap::from_iter(NODES.map(|node| (NodeId(node), Vec::new())));
+        replicas.insert(NodeId(11), survivor.clone());
+
+        let plan = rebuilds::plan(&world.state, &replicas).unwrap();
+        let sources = Vec::from_iter(plan.iter().map(|it| it.survivor.as_ref().map(|it| it.0)));
+        assert_eq!(sources, [Some(NodeId(11))]);
+        assert_eq!(plan[0].lost, wiped.map(NodeId).into());
+        let mut reporter = world.reporter();
+        let load = NodeLoad { stopped_replicas: survivor, ..NodeLoad::default() };
+        reporter.loads.insert(NodeId(11), load.into());
+        assert!(reporter.cluster_status().problems.iter().any(|it| it.kind == "range-lost"));
+
+        replicas.remove(&NodeId(17));
+        assert_eq!(rebuilds::plan(&world.state, &replicas), Err(NodeId(17)), "it may be a voter");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod absences;
 mod calls;
+mod departed;
 mod earlier;
 mod expiry;
 mod exposure;
@@ -42,7 +43,7 @@ use tokio_util::task::TaskTracker;
 
 pub use self::forward::{leader_for_names, may_send_names};
 use self::load::Meter;
-pub use self::space::can_take_entries;
+pub use self::space::{can_take_entries, is_too_full_to_follow};
 use crate::disk::{self, Database, FOLDER, LOG_FOLDER, LocalReplicas, Reader, Replica};
 use crate::leader::{self, Leaders};
 use crate::machine::RangeOrder;
@@ -77,6 +78,8 @@ pub struct Hosted {
     /// Held from the choice of new voters until they have been proposed.
     pub changing_voters: tokio::sync::Mutex<()>,
     pub pin: leader::Pin,
+    /// See [`departed`].
+    pub departed: parking_lot::Mutex<std::collections::BTreeSet<keyfall_raft::ReplicaId>>,
     /// It is damaged, and no other voter has been able to replace it.
     pub splits_at_damage: AtomicBool,
     /// It is empty, and the last search of control's directory did not find its range.
@@ -197,6 +200,7 @@ impl Ranges {
         });
         server.spawn(tending::tend_all(server.clone(), arrivals));
         server.spawn(lapses.follow());
+        server.spawn(departed::keep_asking(server.clone()));
         server.spawn(leader::run_shared_duties(server.clone()));
         server.spawn(earlier::remove_once_safe(server.clone()));
         // An old format may have left the log in the clear. One that fails stops the node by itself.

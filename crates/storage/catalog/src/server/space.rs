@@ -161,8 +161,12 @@ pub fn ranges_that_do_without(server: &Server, node: NodeId, level: SpaceLevel) 
     led.filter(can_do_without).map(|hosted| hosted.replica.id()).collect()
 }
 
+pub fn is_too_full_to_follow(server: &Server, node: NodeId) -> bool {
+    server.spaces.of(node) == SpaceLevel::Critical
+}
+
 pub fn can_take_entries(server: &Server, node: NodeId) -> bool {
-    server.spaces.of(node) < SpaceLevel::Critical
+    !is_too_full_to_follow(server, node)
         && server.member.view().is_up(node)
         && !server.net.is_silent(node)
 }

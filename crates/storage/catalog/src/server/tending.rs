@@ -62,6 +62,7 @@ async fn host_until_removed(server: Arc<Server>, replica: Replica, group: Group)
         meter,
         changing_voters,
         pin: leader::Pin::default(),
+        departed: Default::default(),
         splits_at_damage: false.into(),
         is_unlisted,
         has_open_merge: false.into(),

@@ -236,6 +236,17 @@ async fn a_bad_block_of_ledgers_or_headers_that_a_start_finds_does_not_cost_the_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_damaged_voter_that_its_zone_needs_is_replaced_beside_a_sick_one() {
+    let scrub_every = Duration::from_secs(10);
+    let (mut cluster, _) = sealed_among(4, Settings { scrub_every, ..Settings::default() }).await;
+    let sick = keyfall_proto::view::Condition { sick: true, ..Default::default() };
+    cluster.change_view(|view| _ = view.conditions.insert(NodeId(2), sick));
+    let file = flip_bit(&cluster, NodeId(3), 50);
+    until_mended(&cluster, NodeId(3), &file).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_voter_that_its_zone_needs_keeps_its_vote_until_another_node_has_one() {
     let scrub_every = Duration::from_secs(10);
     let (cluster, _) = sealed_among(4, Settings { scrub_every, ..Settings::default() }).await;

@@ -284,3 +284,24 @@ async fn a_voter_that_missed_an_eviction_gives_the_evicted_no_entry_once_it_lead
     put(&cluster.catalog, "needs it").await;
     cluster.stop().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_a_move_reports_the_voters_that_have_left() {
+    let (survivor, lost, leaver) = (NodeId(1), NodeId(2), NodeId(3));
+    let mut cluster = Cluster::in_memory(4, 3, Settings::default()).await;
+    cluster.lead_at(RangeId(1), lost).await;
+    cluster.kill(survivor).await;
+    cluster.world.lock().placement = vec![survivor, lost, NEWCOMER];
+    cluster.change_view(|view| view.nodes[&leaver].membership = Membership::Leaving);
+    eventually("the move", || cluster.replicas_on(leaver) == 0).await;
+    for node in [lost, NEWCOMER] {
+        cluster.kill(node).await;
+        cluster.change_view(|view| view.nodes[&node].up = false);
+    }
+
+    cluster.start_node(survivor).await.unwrap();
+
+    let reports = || cluster.handle(survivor).load().stopped_replicas;
+    eventually("its report", || reports().iter().any(|it| it.departed == [leaver])).await;
+    cluster.stop().await;
+}
