@@ -17,7 +17,12 @@ That is so for a place that it has never seen, and for a record from format 7 wi
 - A folder whose own state lacks the theft was in use at the report, and is refused.
 - A key that an earlier release made is refused. Its file has no date, a copy gets a new one, and a voter has only the public key. A new prefix would have kept 0.4.0 from reading the key. So a new key is drawn until its fingerprint begins with two fixed bytes. That takes about 65,000 draws and leaves 240 random bits. One old key in 65,536 passes for new.
 
-What remains is a new key that control has never seen, used again in a new folder.
+A fixed mark left a new key that control had never seen, as after an offline backup. So the mark is now those two bytes plus the number of the newest incident, which the command asks for as it draws the key. Such a theft refuses every key but those with its own mark or a later incident's. Each later incident lets one more old key in 65,536 pass.
+
+| Other option, not built | Verdict |
+|---|---|
+| A voter notes the keys of its offline backups, and tells control | That voter's disk is usually set aside next |
+| A date in the key | It trusts the clock of the machine that drew it, and the public key has no room for it |
 
 ## Traps
 

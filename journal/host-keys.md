@@ -28,6 +28,6 @@ An identity from the operator's folder was in no token, and passes. It is as sec
 **Left.**
 
 - An unused token is an identity until it expires. That is what it is for.
-- A node has no pins from its start until it has a view, and a voter has those of its replica. A restored control [has those of its backup](bugs/used-token-stays-an-identity.md).
+- Until it has a view, a storage node has only the pins on its disk, a voter those of its replica, and a key learner none. A restored control [has those of its backup](bugs/used-token-stays-an-identity.md).
 - A node whose identity folder is read-only [derives its key](bugs/used-token-stays-an-identity.md) from its host's number.
 - A voter's token can still sign a certificate of destruction, since an offline check has no pins. No [attestation](bugs/evicted-nodes-keep-some-trust.md) lists such a certificate.

@@ -17,4 +17,6 @@
 
 **Cost.** A key node that was not restored joins later. Voters that were restored with different tokens wait for each other.
 
-**What remains.** The secret has 64 bits, as a host's number has. Raft's own calls ask for no voucher, so a former voter with a changed program could pose as a leader to a voter that has no state yet. No test tries that, and the manual still says to cut stolen nodes off. If the disks that knew of an eviction are given up, that voter joins afterwards.
+**What remains.** The secret has 64 bits, as a host's number has. Raft's own calls ask for no voucher, so a former voter with a changed program could pose as a leader to a voter that has no state yet. No test tries that, and the manual still says to cut stolen nodes off.
+
+**A disk that is given up** may be the only one that knew of an eviction, and that voter used to join once the wait had ended. Now every key node that has not started by then stays unconfirmed. It gets no key and no start until it shows a voucher, or an operator resumes it. That costs one order for each key learner, since those are never restored. `test_a_voter_waits_for_an_operator_if_a_given_up_disk_may_know_of_its_eviction` shows it.

@@ -19,4 +19,6 @@ A restore from an older backup than the newest, or after more jobs than that, ca
 
 **The second fix.** From format 8 the history keeps the versions that any backup lacks, and not only the newest. `test_a_restore_from_an_older_backup_lists_each_destroyed_version` shows it. A backup that is never updated costs up to 256 entries a tenant.
 
-**Expected failure.** `a_restore_lists_each_of_three_hundred_versions_that_were_destroyed_since`. A file beside the view, with no cap, would end it. That was not built.
+**The third fix.** Once a tenant has 256 such versions in the view, each storage node also keeps them in a file with no cap, until the backups have caught up. A restore takes them from all disks, since any one may have missed some views. The file is rewritten at each destruction beyond the cap, and grows by about 100 bytes.
+
+`a_restore_lists_each_of_three_hundred_versions_that_were_destroyed_since` and `test_a_restore_lists_more_destroyed_versions_than_the_view_keeps` show it.

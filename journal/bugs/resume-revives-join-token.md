@@ -8,7 +8,7 @@ A model-run test of the fixes for thefts found it, before their release.
 
 **Fix.** The view marks such a node, also in a cluster that has been restored, and it cannot be resumed. Both refusals say to add the host under another name.
 
-**Left.** `node resume` still revives the token of a founder that never started. Control knows that node from the founding, and records a plain eviction. It could mark a founder that has never registered in the same way. `test_a_founders_withdrawn_token_admits_no_host_after_a_resume` is expected to fail.
+**The second fix.** Control knows a founder from the founding, and so recorded a plain eviction of one that had never started. An order that evicts or abandons any storage node with no start now marks it too. So a founder that is only late loses its name by an eviction. `test_a_founders_withdrawn_token_admits_no_host_after_a_resume` shows it.
 
 **Tests.** `a_withdrawn_join_token_makes_no_host_a_member` and `a_join_token_stays_withdrawn_through_a_restore_and_can_be_withdrawn_after_one`.
 

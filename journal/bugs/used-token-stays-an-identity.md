@@ -25,6 +25,8 @@ A restored voter applies the pins from its start, so that such a host is not sen
 
 `test_a_restored_control_gives_no_key_for_a_voters_spent_token` and `test_a_restore_on_fresh_hosts_refuses_spent_tokens_and_takes_new_ones` failed before this, and pass. `a_restored_control_refuses_a_voters_spent_token_before_and_after_that_voter_starts` has each identity that the real voter may bring. No test has a host that lies about its backup.
 
-**Left.** A starting node has no pins. To refuse there needs a pin that is known to be current, and that needs a leader, which needs those calls. A lone voter that was starting did not answer a holder of a spent token in 60 s. An unused token is an identity by design.
+**Left.** An unused token is an identity by design.
 
 **The fourth fix.** A backup cannot tell a token that was spent after it from the new one that a fresh host must bring. So a restored control [admits only restored hosts](../restored-hosts.md) until the storage nodes have told it, and then takes the voters' pins from them. `test_a_restored_control_gives_no_key_for_a_token_spent_after_the_backup` was an expected failure, and now also demands that the host is refused in the end.
+
+**The fifth fix.** A starting storage node had no pins, and so gave the view on its disk to any holder of a key node's spent token. It now applies the pins of that view before it answers a call. Like a restored control's, they refuse only what they know to be spent, so they need not be current. A voter that has lost only its `host.key` needs a new token before such a node answers it. `a_storage_node_refuses_a_spent_token_before_it_has_heard_from_control` shows it. A key learner and an empty disk store no view, and have nothing to give before they get one.

@@ -128,6 +128,21 @@ def test_a_restore_lists_each_of_twenty_versions_that_were_destroyed_since(lab: 
     expect(2 in versions, f"the versions are {versions}", sign=20 in versions)
 
 
+@pytest.mark.time_limit(300)
+def test_a_restore_lists_more_destroyed_versions_than_the_view_keeps(lab: Lab) -> None:
+    acme(lab)
+    backup = back_up(lab, "backup")
+    for _ in range(270):
+        lab.order("key", "rotate", "acme")
+    for _ in range(2):
+        lab.order("reprotect", "acme", "--without-backup", "--again", "--yes")
+
+    restore_and_start(lab, backup)
+
+    versions = [key["version"] for key in lab.admin("key", "list", "acme")]
+    expect(2 in versions, f"the versions are {versions}", sign=270 in versions)
+
+
 def test_a_restore_lists_a_backup_that_was_begun_after_the_restored_one(lab: Lab) -> None:
     acme(lab)
     older, newer = back_up(lab, "older"), back_up(lab, "newer")

@@ -7,10 +7,9 @@ import shutil
 from .lab import Lab
 from .scenes import acme
 from .test_departed_nodes import backup
-from .verdicts import expect, open_bug
+from .verdicts import expect
 
 
-@open_bug("offline-backup-copies-strangers-audit")
 def test_an_offline_backup_refuses_a_namesakes_directory_that_came_with_its_root_key(
     lab: Lab,
 ) -> None:
@@ -24,3 +23,7 @@ def test_an_offline_backup_refuses_a_namesakes_directory_that_came_with_its_root
     done = backup(lab, "create", lab.scratch / "backup", "key-1", "--offline")
 
     expect(done.returncode, "it backs up another cluster")
+    expect("another CA" in done.stderr, done.stderr)
+    (lab.data("key-1") / "trusted-cas.pem").unlink()
+    again = backup(lab, "create", lab.scratch / "backup", "key-1", "--offline")
+    expect(again.returncode == 0, f"the refusal's advice fails: {again.stderr}")

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from .lab import STORAGE, VOTERS, Lab
-from .scenes import problems
+from .scenes import insist, problems
 from .test_former_key_nodes import evict
 from .test_procedures import back_up
 from .verdicts import expect, require, within
@@ -87,3 +87,42 @@ def test_a_rejoined_voter_is_named_until_an_operator_answers(
     expect(within(30, lambda: REJOINED in str(lab.audit())), "the audit does not say it")
     lab.order(*answer)
     expect(REJOINED not in problems(lab), "the answer does not count")
+
+
+@pytest.mark.time_limit(300)
+def test_a_voter_waits_for_an_operator_if_a_given_up_disk_may_know_of_its_eviction(
+    lab: Lab,
+) -> None:
+    lab.found()
+    lab.bucket("acme")
+    lab.settle()
+    backup = back_up(lab, "backup")
+    for name in (*VOTERS, "storage-3"):
+        lab.kill(name)
+    lab.dev("down")
+    for name in VOTERS:
+        shutil.rmtree(lab.data(name))
+    for name in VOTERS[:2]:
+        node = ("--node", lab.config(name), "--backup-key", backup.with_suffix(".key"))
+        lab.order("backup", "restore", backup, "--control", *node)
+    for name in (*VOTERS[:2], *STORAGE[:2]):
+        lab.dev("start", name, "--no-wait")
+
+    def is_founded() -> bool:
+        lab.attempt("node", "skip-recovery", "key-1", "--yes")
+        return all(lab.member(name)["up"] for name in VOTERS[:2])
+
+    require(within(90, is_founded), "control was not restored")
+    insist(lab, "node", "resume", "storage-3")
+    require(within(60, lambda: lab.order("key", "rotate", "acme")), "orders are still refused")
+
+    lab.dev("start", "key-3", "--no-wait")
+
+    def has_keys() -> bool:
+        return any(lab.data("key-3").glob("keys/*.key"))
+
+    require(within(60, lambda: has_keys() or "resumed it" in lab.log("key-3")), "it did not ask")
+    expect(not within(5, has_keys), "it has the keys, and may have been evicted")
+    expect("key-node-unconfirmed" in problems(lab), "the status does not say what it waits for")
+    lab.order("node", "resume", "key-3")
+    expect(within(60, lambda: lab.member("key-3")["up"] and has_keys()), "it does not join")

@@ -7,12 +7,11 @@ import pytest
 from .lab import STORAGE, VOTERS, Lab
 from .scenes import acme, insist
 from .test_spent_tokens import new_token
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
 
-@open_bug("resume-revives-join-token")
 def test_a_founders_withdrawn_token_admits_no_host_after_a_resume(lab: Lab) -> None:
     lab.plan(zones="abcd")
     token, other = new_token(lab, "storage-4"), lab.scratch / "other"
@@ -33,7 +32,6 @@ def test_a_founders_withdrawn_token_admits_no_host_after_a_resume(lab: Lab) -> N
     expect(not has_started(), "the other host is a member")
 
 
-@open_bug("offline-backup-key-outlasts-theft")
 def test_a_stolen_key_that_was_used_only_offline_begins_no_backup(lab: Lab) -> None:
     acme(lab)
     stolen = lab.scratch / "stolen"
@@ -48,3 +46,8 @@ def test_a_stolen_key_that_was_used_only_offline_begins_no_backup(lab: Lab) -> N
 
     expect(done.returncode != 0, "new keys are sealed under the stolen one")
     require("stolen" in done.stderr, done.stderr)
+
+    made_apart = lab.scratch / "apart.key"
+    lab.order("backup", "public-key", "--backup-key", made_apart, "--after-incident", "1")
+    for key in (made_apart, lab.scratch / "fresh.key"):
+        lab.order("backup", "create", key.with_suffix(""), *source[:3], key)

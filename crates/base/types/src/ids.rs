@@ -108,12 +108,15 @@ impl KeyVersion {
 impl Fingerprint {
     /// Of a key that a restored control knows only by its number.
     pub const UNKNOWN: Self = Self([0xff; 16]);
-    /// It begins the fingerprint of every backup key that a release of format 8 makes.
-    pub const MARK: [u8; 2] = [0xba, 0xc8];
 
-    /// A backup key without the mark is an older one, which may be in use unknown to control.
-    pub fn is_marked(self) -> bool {
-        self.0.starts_with(&Self::MARK)
+    /// What begins the fingerprint of a backup key that was drawn after this incident, or 0 for none.
+    pub fn mark_after(incident: u64) -> [u8; 2] {
+        0xbac8_u16.wrapping_add(incident as u16).to_be_bytes()
+    }
+
+    /// Any other backup key may have been in use at that incident, unknown to control.
+    pub fn is_marked_after(self, incident: u64) -> bool {
+        self.0.starts_with(&Self::mark_after(incident))
     }
 }
 

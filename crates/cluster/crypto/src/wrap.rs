@@ -39,10 +39,10 @@ pub fn random_material() -> KeyMaterial {
     material
 }
 
-/// Draws until the fingerprint [is marked](Fingerprint::is_marked), which leaves 240 random bits.
-pub fn random_backup_key() -> KeyMaterial {
+/// Draws until the fingerprint [is marked](Fingerprint::is_marked_after), which leaves 240 random bits.
+pub fn random_backup_key(last_incident: u64) -> KeyMaterial {
     let mut drawn = std::iter::repeat_with(random_material);
-    traceless(|| drawn.find(|it| fingerprint_on_stack(it).is_marked()))
+    traceless(|| drawn.find(|it| fingerprint_on_stack(it).is_marked_after(last_incident)))
         .expect("the draws never end")
 }
 

@@ -17,7 +17,7 @@ use crate::Disks;
 use crate::boot::{BootTime, Clocks, SkippedDates};
 use crate::leader::LeaderFinder;
 use crate::member::{CALL_PATIENCE, Member, Shared};
-use crate::memory::{FindTraces, ViewKeeper, serve_memory, serve_voter_roll};
+use crate::memory::{FindTraces, ViewKeeper, serve_memory, serve_voter_roll, stored_pins};
 use crate::unanswered::UnansweredNote;
 use crate::volumes::{VolumeKind, Volumes, check_cluster};
 use crate::voters::{Addresses, KnownVoters};
@@ -91,6 +91,8 @@ impl Applicant {
             std::future::ready((!ends.iter().any(CancellationToken::is_cancelled)).then_some(nonce))
         });
         if config.kind == NodeKind::Storage {
+            let stored = config.volumes.run(|it| stored_pins(&**it.data_dir())).await;
+            crate::host::take_stored_pins(&net, stored);
             serve_voter_roll(&net, config.disk.clone());
         }
         let stop_on_drop = Arc::new(stopped.clone().drop_guard());
@@ -240,7 +242,10 @@ impl Applicant {
         self.await_rise(&member, found).await;
         member.follow_format(self.volumes().clone()).await;
         member.spawn(|shared| self.known.clone().remember(disk, shared.views.subscribe()));
-        if self.config.kind == NodeKind::Storage {
+        if self.config.kind == NodeKind::KeyVoter {
+            let (net, disk) = (self.finder.net().clone(), self.config.disk.clone());
+            member.spawn(|_| crate::trusted_cas::remember(net, disk));
+        } else if self.config.kind == NodeKind::Storage {
             *member.shared.view_keeper.lock() =
                 Some(ViewKeeper::new(self.config.disk.clone(), member.me()));
             member.report_known_keys(self.config.disk.clone()).await?;

@@ -7,7 +7,7 @@ use keyfall_net::pki::{HostProof, Identity, Pin, Signature};
 use keyfall_proto::control::ControlError;
 use keyfall_proto::lease::{PinHost, REGISTERS, TokenUse, host_challenge};
 use keyfall_proto::view::ClusterView;
-use keyfall_types::Timestamp;
+use keyfall_types::{NodeId, Revision, Timestamp};
 use tokio::time::sleep;
 
 use crate::member::{CALL_PATIENCE, Shared};
@@ -32,6 +32,16 @@ pub fn take_pins(net: &Net, view: &ClusterView) {
         (*id, Pin { pinned_at, ..pin.clone() })
     });
     net.set_pins(view.revision, pins);
+}
+
+/// Until a storage node has a view, `net` refuses the tokens that its disk knows to be spent.
+pub(crate) fn take_stored_pins(net: &Net, stored: Vec<(NodeId, Pin)>) {
+    let pins = stored.into_iter().map(|(id, pin)| {
+        // A clock that was ahead must not make a new token seem expired.
+        let pinned_at = pin.pinned_at.min(Timestamp::now());
+        (id, Pin { pinned_at, may_be_outdated: true, ..pin })
+    });
+    net.set_pins(Revision(0), pins);
 }
 
 /// Whether [`take_pins`] may give another result for one view than for the other.

@@ -25,11 +25,13 @@ mod member;
 mod memory;
 mod missing_folder;
 mod observing;
+mod past_keys;
 mod renew;
 mod sealing;
 mod square;
 mod standing;
 mod steady;
+mod trusted_cas;
 mod unanswered;
 mod volumes;
 mod voter_roll;
@@ -45,8 +47,10 @@ pub use foreground::ForegroundLatency;
 pub use host::{have_other_pins, take_pins};
 pub use member::Member;
 pub use memory::{FindTraces, KeyTraces, Memory, ReadMemory, Traces};
+pub use past_keys::PastKeys;
 pub use square::{Square, SquareCache};
 pub use steady::SteadyClock;
+pub use trusted_cas::check_trusted_cas;
 pub use volumes::{
     KeysVolume, Owner, SUPERBLOCK_FILE, Stamp, Superblock, VolumeKind, Volumes, check_volumes,
     claim_file, is_about_a_stranger, is_unlabelled, migrate, needs_migration, read_disk_mark,

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use keyfall_disk::{Access, Disk, Format, FormatError, Queue, frame, unframe};
+use keyfall_net::pki::Pin;
 use keyfall_net::{Net, requests};
 use keyfall_proto::keys::{CREDENTIAL_KEY, KnownKeys};
 use keyfall_proto::view::{AccessKey, ClusterView};
@@ -15,6 +16,7 @@ use keyfall_types::{Fingerprint, KeyVersion, NodeId, Revision, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::known_keys;
+use crate::past_keys::PastKeys;
 use crate::voter_roll::{GetVoterRoll, VoterRoll};
 
 /// Overwritten by turns, so that a torn write leaves the one before, and a full disk takes the next.
@@ -30,6 +32,8 @@ pub struct Memory {
     pub view: Option<ClusterView>,
     pub keys: BTreeMap<TenantId, KnownKeys>,
     pub traces: Traces,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub past_keys: PastKeys,
 }
 
 impl Format for Memory {
@@ -48,7 +52,7 @@ impl Memory {
                 key.fingerprint = Fingerprint::UNKNOWN;
             }
         }
-        Self { view: Some(view), keys, traces: Traces::new() }
+        Self { view: Some(view), keys, ..Self::default() }
     }
 }
 
@@ -110,13 +114,19 @@ pub(crate) fn serve_voter_roll(net: &Net, disk: Arc<dyn Disk>) {
     });
 }
 
+/// The pins of the last view that the disk stored. Blocks.
+pub(crate) fn stored_pins(disk: &dyn Disk) -> Vec<(NodeId, Pin)> {
+    let view = newest_slot(disk).ok().flatten().map(|slot| slot.view);
+    view.into_iter().flat_map(|view| view.pins).collect()
+}
+
 fn read(disk: &dyn Disk, known: Revision, find_traces: &FindTraces) -> io::Result<Memory> {
     let mut memory = newest_slot(disk)?.map(|slot| Memory::of(slot.view)).unwrap_or_default();
     memory.view.take_if(|view| view.revision <= known);
     for (id, earlier) in known_keys::load(disk)? {
         memory.keys.entry(id).and_modify(|keys| keys.merge(&earlier)).or_insert(earlier);
     }
-    Ok(Memory { traces: find_traces()?, ..memory })
+    Ok(Memory { traces: find_traces()?, past_keys: PastKeys::load(disk), ..memory })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -149,11 +159,13 @@ pub(crate) struct ViewKeeper {
     me: NodeId,
     /// The serial of the last save, and its view.
     saved: Option<(u64, Arc<ClusterView>)>,
+    /// `None` until it has been read.
+    past_keys: Option<PastKeys>,
 }
 
 impl ViewKeeper {
     pub fn new(disk: Arc<dyn Disk>, me: NodeId) -> Self {
-        Self { disk, me, saved: None }
+        Self { disk, me, saved: None, past_keys: None }
     }
 
     /// False if the disk is too full for it. That must not cost the lease, so control is told instead.
@@ -163,7 +175,19 @@ impl ViewKeeper {
         }
         let (disk, to_save) = (self.disk.clone(), view.clone());
         let last = self.saved.as_ref().map(|(serial, _)| *serial);
-        match self.disk.run(Queue::Writes, move || save(&*disk, last, &to_save)).await {
+        let past_keys = self.past_keys.take();
+        let store = move || {
+            let mut past_keys = past_keys.unwrap_or_else(|| PastKeys::load(&*disk));
+            if past_keys.follow(&to_save)
+                && let Err(error) = past_keys.save(&*disk)
+            {
+                tracing::warn!(%error, "cannot store the list of destroyed keys");
+            }
+            (past_keys, save(&*disk, last, &to_save))
+        };
+        let (past_keys, saved) = self.disk.run(Queue::Writes, store).await;
+        self.past_keys = Some(past_keys);
+        match saved {
             Ok(serial) => self.saved = Some((serial, view.clone())),
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::warn!(%error, "cannot store the view");

@@ -48,24 +48,32 @@ pub enum BackupKey<'a> {
 
 type Seal = Box<dyn Fn(KeyName, &KeyMaterial) -> SealedFile + Send + Sync>;
 
+/// What has sealed each of the folder's key files.
+async fn seals_in(dir: &Path) -> io::Result<Vec<RootId>> {
+    if !dir.join(FOLDER).try_exists()? {
+        return Ok(Vec::new());
+    }
+    let files = KeyFiles::open(Arc::new(RealDisk::read_only(dir)?)).await?.list().await?;
+    Ok(files.into_iter().map(|file| file.root).collect())
+}
+
+/// Makes the key for a backup that has no keys yet, unless the file exists.
+pub async fn create_backup_key(backup: KeyPlace<'_>, last_incident: u64) -> io::Result<()> {
+    if seals_in(backup.dir).await?.is_empty() {
+        RootKeyFile::of_backup(backup.sealing_key)?.create_backup_key(last_incident)?;
+    }
+    Ok(())
+}
+
 impl BackupKey<'_> {
-    /// Refuses a key that the backup in `dir` is not under. Makes the file's key if the folder has no
-    /// keys yet, and changes nothing else.
+    /// Refuses a key that the backup in `dir` is not under.
     pub async fn fingerprint_for(self, dir: &Path) -> io::Result<Fingerprint> {
-        let listed = match dir.join(FOLDER).try_exists()? {
-            true => KeyFiles::open(Arc::new(RealDisk::read_only(dir)?)).await?.list().await?,
-            false => Vec::new(),
-        };
-        let is_under =
-            |key: Fingerprint| listed.is_empty() || listed.iter().any(|it| it.root == key.into());
+        let seals = seals_in(dir).await?;
+        let is_under = |key: Fingerprint| seals.is_empty() || seals.contains(&key.into());
         match self {
             Self::File(sealing_key) => {
                 let backup = KeyPlace { dir, sealing_key, kms: None };
-                let file = RootKeyFile::of_backup(sealing_key)?;
-                if listed.is_empty() {
-                    file.create()?;
-                }
-                let roots = match file.load() {
+                let roots = match RootKeyFile::of_backup(sealing_key)?.load() {
                     Err(e) if e.kind() == io::ErrorKind::NotFound => return Err(backup.wrong_key()),
                     loaded => loaded?,
                 };

@@ -19,7 +19,8 @@ mod unlabelled;
 mod upkeep;
 
 pub use backup::{
-    BackupKey, KeyPlace, KeySource, Restored, back_up_keys, erase_from_backup, restore_keys,
+    BackupKey, KeyPlace, KeySource, Restored, back_up_keys, create_backup_key, erase_from_backup,
+    restore_keys,
 };
 pub use files::{name_in_key_file, read_key_file};
 pub use keyfall_crypto::PublicKey;

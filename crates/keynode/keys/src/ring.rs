@@ -86,7 +86,7 @@ pub(crate) struct State {
     /// those that are abandoned.
     /// Not in the roster, since a saved one may be newer than any view until there is a leader.
     pub excused: BTreeSet<NodeId>,
-    /// While a restored control waits for the disks, the key nodes that it has let start.
+    /// The nodes that may fetch keys, while a restored control doubts the others.
     pub admitted: Option<BTreeSet<NodeId>>,
     /// The voters that an order has abandoned which control has yet to commit.
     pub abandoned: BTreeSet<NodeId>,
@@ -209,6 +209,9 @@ impl KeyRing {
             let running = view.key_nodes().filter(|(_, node)| node.up).map(|(id, _)| id);
             view.key_voters().filter(|id| view.nodes[id].start > Start(0)).chain(running).collect()
         });
+        let unconfirmed = BTreeSet::from_iter(view.unconfirmed_key_nodes());
+        let confirmed = view.nodes.keys().copied().filter(|id| !unconfirmed.contains(id));
+        let admitted = admitted.or_else(|| (!unconfirmed.is_empty()).then(|| confirmed.collect()));
         let is_news = |state: &State| state.excused != excused || state.admitted != admitted;
         if is_news(&self.0.state.read()) {
             self.change(|state| (state.excused, state.admitted) = (excused, admitted));

@@ -111,9 +111,9 @@ pub fn create_root_key(path: &Path) -> io::Result<()> {
 }
 
 /// Makes the backup key first, unless the file exists.
-pub fn public_backup_key(path: &Path) -> io::Result<PublicKey> {
+pub fn public_backup_key(path: &Path, last_incident: u64) -> io::Result<PublicKey> {
     let file = RootKeyFile::of_backup(path)?;
-    file.create()?;
+    file.create_backup_key(last_incident)?;
     Ok(PublicKey::of(file.load()?.as_backup_key()?))
 }
 
@@ -248,11 +248,15 @@ impl RootKeyFile {
 
     /// Makes a plain key, unless the file exists. A node with a KMS replaces it before any use.
     pub fn create(&self) -> io::Result<()> {
-        match (self.read_text()?, self.kind) {
-            (Some(_), _) => Ok(()),
-            (None, OuterKey::Root) => self.save([&Line::Plain(random_material())]),
-            (None, OuterKey::Backup) => self.save([&Line::Backup(random_backup_key())]),
-        }
+        self.create_with(|| Line::Plain(random_material()))
+    }
+
+    pub(crate) fn create_backup_key(&self, last_incident: u64) -> io::Result<()> {
+        self.create_with(|| Line::Backup(random_backup_key(last_incident)))
+    }
+
+    fn create_with(&self, draw: impl FnOnce() -> Line) -> io::Result<()> {
+        if self.read_text()?.is_some() { Ok(()) } else { self.save([&draw()]) }
     }
 
     /// For plain keys. What it returns outlasts a power cut, so files may be sealed under it.
@@ -575,10 +579,10 @@ mod tests {
     fn a_backup_key_that_was_typed_in_again_is_read_or_refused_as_a_backup_key() {
         let volume = tempfile::tempdir().unwrap();
         let path = volume.path().join("safe");
-        let key = public_backup_key(&path).unwrap();
-        assert!(key.fingerprint.is_marked());
+        let key = public_backup_key(&path, 3).unwrap();
+        assert!(key.fingerprint.is_marked_after(3));
         let text = fs::read_to_string(&path).unwrap();
-        let read = |text: &str| fs::write(&path, text).and_then(|()| public_backup_key(&path));
+        let read = |text: &str| fs::write(&path, text).and_then(|()| public_backup_key(&path, 3));
         assert_eq!(read(&text.replace(' ', " \t ")).unwrap(), key);
         let faulty = [
             (format!("{text}\nshelf 2"), "line 3"),

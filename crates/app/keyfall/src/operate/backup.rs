@@ -17,9 +17,10 @@ use keyfall_audit::{chains_within, copy_chains};
 use keyfall_control::state::Backup;
 use keyfall_disk::{Format, RealDisk};
 use keyfall_keys::{
-    BackupKey, KeyName, KeyPlace, KeySource, RootKeys, live_keys, public_backup_key, restore_keys,
+    BackupKey, KeyName, KeyPlace, KeySource, RootKeys, create_backup_key, live_keys,
+    public_backup_key, restore_keys,
 };
-use keyfall_member::{VolumeKind, check_volumes, claim_file, read_disk_mark};
+use keyfall_member::{VolumeKind, check_trusted_cas, check_volumes, claim_file, read_disk_mark};
 use keyfall_node::backup::{
     AuditPass, Folder, Updated, audit_gaps, belongs_to_a_node, destroyed, is_damage, load_control,
     place, refuse_copy_on_write, resolved,
@@ -69,6 +70,9 @@ pub enum Command {
         /// Is made if it is missing. Only a restore needs it, so keep it off the nodes' hosts
         #[arg(long, value_name = "FILE")]
         backup_key: PathBuf,
+        /// The newest incident, for a new key on a machine that cannot ask the cluster
+        #[arg(long, value_name = "NUMBER")]
+        after_incident: Option<u64>,
     },
     /// List the backups that were made, and say which lack a key or hold a destroyed one
     List,
@@ -134,8 +138,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             }
             noting_new_key(&places.backup_key, create(&places, offline, session)).await
         }
-        Command::PublicKey { backup_key } => {
-            noting_new_key(&backup_key, print_public_key(&backup_key, session)).await
+        Command::PublicKey { backup_key, after_incident } => {
+            let print = print_public_key(&backup_key, after_incident, session);
+            noting_new_key(&backup_key, print).await
         }
         Command::Restore { places, control } => restore(&places, control, session).await,
         Command::List => list(session).await,
@@ -175,9 +180,23 @@ async fn refuse_root_key(path: &Path, session: &Session) -> Result<()> {
     Ok(())
 }
 
-async fn print_public_key(backup_key: &Path, session: &Session) -> Result<()> {
+/// The number of the newest incident, with which a new key shows that it is not the stolen one. Zero if
+/// the key exists, or the key nodes cannot be reached.
+async fn last_incident_for(key: &Path, patience: Duration, session: &Session) -> u64 {
+    let Some(api) = session.api().ok().filter(|_| !key.try_exists().unwrap_or(true)) else {
+        return 0;
+    };
+    let Ok(Ok(incidents)) = timeout(patience, super::incident::list(&api)).await else { return 0 };
+    incidents.iter().map(|it| it.number).max().unwrap_or(0)
+}
+
+async fn print_public_key(backup_key: &Path, after: Option<u64>, session: &Session) -> Result<()> {
     refuse_root_key(backup_key, session).await?;
-    let key = public_backup_key(backup_key)?;
+    let last_incident = match after {
+        Some(number) => number,
+        None => last_incident_for(backup_key, LOOKUP_PATIENCE, session).await,
+    };
+    let key = public_backup_key(backup_key, last_incident)?;
     session.out.report(&json!({ "public_key": key }), || key.to_string())
 }
 
@@ -270,7 +289,12 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     // The node must not start before its keys and audit are copied too.
     let _stopped = offline.then(|| lock_stopped(&config)).transpose()?;
     if offline {
-        check_volumes(&RealDisk::read_only(&data_dir)?, &config.name, config.kind)?;
+        let disk = RealDisk::read_only(&data_dir)?;
+        check_volumes(&disk, &config.name, config.kind)?;
+        // A disaster may have left the host no identity.
+        if let Ok(identity) = load_identity(&config.identity_dir, keyfall_net::Role::Key) {
+            check_trusted_cas(&disk, identity.trust())?;
+        }
     }
     let mut folder = Folder::lock(&config, &dir)?;
     folder.is_node_stopped = offline;
@@ -282,9 +306,18 @@ async fn create(places: &Places, offline: bool, session: &Session) -> Result<()>
     // Control's state comes first, so that the keys and the audit are no older than it.
     let place = place(&config, &dir);
     let (keys, key) = (KeySource::Files(keys_of(&config)), BackupKey::File(&places.backup_key));
+    let salvaged = match offline {
+        true => Some(keyfall_control::salvage(Arc::new(RealDisk::read_only(&data_dir)?)).await?),
+        false => None,
+    };
+    let last_incident = match &salvaged {
+        Some(Backup(state)) => state.view.thefts.get_max().map_or(0, |(number, _)| *number),
+        None => last_incident_for(&places.backup_key, Duration::MAX, session).await,
+    };
+    create_backup_key(places.backup(), last_incident).await?;
     let fingerprint = key.fingerprint_for(&dir).await?;
-    let (backup, is_registered) = if offline {
-        (keyfall_control::salvage(Arc::new(RealDisk::read_only(&data_dir)?)).await?, false)
+    let (backup, is_registered) = if let Some(salvaged) = salvaged {
+        (salvaged, false)
     } else {
         let answer = begin(&place, fingerprint, session).await?;
         (Backup::decode(&BASE64_STANDARD.decode(answer.control)?)?, answer.registered)

@@ -38,7 +38,12 @@ pub enum Command {
     Abandon(super::abandon::Args),
     /// Take back a drain or an eviction. An evicted storage node erases its disk before it rejoins.
     /// A node that waits for a lost folder goes on without it, and a stolen one counts as back
-    Resume { name: String },
+    Resume {
+        name: String,
+        /// Say that no thief has this node. A stolen one needs that after a restore of control
+        #[arg(long)]
+        not_stolen: bool,
+    },
     /// Rebuild the catalog's ranges that have lost most of their disks, from what is left. A last resort
     RebuildRanges {
         /// Only say what may be lost
@@ -113,7 +118,10 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             Ok(())
         }
         Command::Abandon(args) => super::abandon::run(args, session).await,
-        Command::Resume { name } => change(&name, NodeAction::Resume, false, session).await,
+        Command::Resume { name, not_stolen } => {
+            let action = if not_stolen { NodeAction::ResumeNotStolen } else { NodeAction::Resume };
+            change(&name, action, false, session).await
+        }
         Command::RebuildRanges { dry_run, yes } => rebuild_ranges(dry_run, yes, session).await,
         Command::SkipRecovery { name, yes } => {
             output::confirm(
@@ -191,7 +199,7 @@ async fn change(name: &str, action: NodeAction, wait: bool, session: &Session) -
     let (route, body) = (format!("/nodes/{}/change", escaped(name)), ChangeNode { action });
     let order = async || api.post(&route, &body).await;
     let changed = match body.action {
-        NodeAction::Resume | NodeAction::Drain => order().await,
+        NodeAction::Resume | NodeAction::ResumeNotStolen | NodeAction::Drain => order().await,
         _ => even_if_never_started(&api, name, session, order).await,
     };
     let mut node: NodeInfo =

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use keyfall_member::ReadMemory;
 use keyfall_net::pki::{HostKey, Identity};
 use keyfall_net::{Net, RpcError};
 use keyfall_node::NodeConfig;
@@ -15,13 +16,19 @@ use crate::{assert_filled, assert_says, audited, fill};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// What each voter says to a call from `host`, which has joined with a token but runs no node.
-async fn answers_to(cluster: &Cluster, host: &str) -> Vec<Option<RpcError>> {
+/// Calls as `host`, which has joined with a token but runs no node.
+async fn net_of(cluster: &Cluster, host: &str) -> (NodeConfig, Net) {
     let config = NodeConfig::load(&cluster.dir().join(host).join("keyfall.toml")).unwrap();
     let dir = &config.identity_dir;
     let identity = Identity::load(&dir.join("node.pem"), &dir.join("ca.pem")).unwrap();
     let identity = identity.with_host_key(HostKey::load(&dir.join("host.key")).unwrap());
     let net = Net::listen(tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), identity);
+    (config, net)
+}
+
+/// What each voter says to a call from `host`.
+async fn answers_to(cluster: &Cluster, host: &str) -> Vec<Option<RpcError>> {
+    let (config, net) = net_of(cluster, host).await;
     let mut answers = Vec::new();
     for voter in &config.key_nodes {
         net.set_address(voter.id, &voter.address);
@@ -106,6 +113,35 @@ async fn nodes_from_tokens_outlast_their_deadlines_an_empty_disk_a_renewal_and_n
     assert_filled(&client).await;
     audited(&cluster, "cluster", "node-new-host");
     until_refused(&cluster, "earlier").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_storage_node_refuses_a_spent_token_before_it_has_heard_from_control() {
+    let cluster = Cluster::up(3);
+    let token = cluster.run("node token key-1 --dir .");
+    cluster.run(&format!("join {token} --dir other"));
+    cluster.run(&format!("join {token} --dir nodes/key-1"));
+    cluster.signal("key-1", Signal::HUP);
+    until_refused(&cluster, "other").await;
+    // The order returns once each storage node has stored the view.
+    cluster.tenant("acme");
+    cluster.run("key revoke acme --yes");
+    cluster.dev("down");
+    cluster.dev("start storage-1 --no-wait");
+
+    let (storage, own) = net_of(&cluster, "nodes/storage-1").await;
+    let (id, read) = (own.me(), ReadMemory { known: Revision(0), offset: 0 });
+    own.shutdown();
+    let ask_as = async |host| {
+        let (_, net) = net_of(&cluster, host).await;
+        net.set_address(id, &storage.advertise);
+        let refusal = net.call(id, read.clone(), CALL_TIMEOUT).await.err();
+        net.shutdown();
+        refusal
+    };
+    let polling = keyfall_testing::Polling { every_ms: 100, limit: Duration::from_secs(30) };
+    polling.until("its answer to the voter", async || ask_as("nodes/key-1").await.is_none()).await;
+    assert_eq!(ask_as("other").await, Some(RpcError::OtherHost));
 }
 
 #[test]

@@ -79,6 +79,14 @@ pub enum NodeChange {
     /// As `Evict`, but its ranges send it new names until they have moved, so none waits for that.
     #[serde(serialize_with = "unit_only_v5")]
     EvictSharingNames,
+    /// As `Resume`, and says that no thief has the node. After a restore, `Resume` may only mean that
+    /// its disk is lost.
+    #[serde(serialize_with = "unit_only_v8")]
+    ResumeNotStolen,
+}
+
+fn unit_only_v8<S: serde::Serializer>(to: S) -> Result<S::Ok, S::Error> {
+    keyfall_types::only_v8::serialize(&(), to)
 }
 
 fn unit_only_v5<S: serde::Serializer>(to: S) -> Result<S::Ok, S::Error> {

@@ -140,6 +140,10 @@ pub struct Restoration {
     /// What each of `lost_access_keys` allowed, so that a rotation can give it a successor.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub lost_rights: OrdMap<String, Rights>,
+    /// A disk that was given up may know that these have left. They get no key, and start only on a
+    /// restored host or after an operator's word.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub unconfirmed_key_nodes: OrdSet<NodeId>,
 }
 
 impl Restoration {

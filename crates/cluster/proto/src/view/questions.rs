@@ -146,6 +146,12 @@ impl ClusterView {
                 && !self.disks_of(id.node()).any(|disk| self.condition(disk).gets_names)
     }
 
+    /// Those of [`super::Restoration::unconfirmed_key_nodes`] that have not been sent away.
+    pub fn unconfirmed_key_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let all = self.restoration.unconfirmed_key_nodes.iter().copied();
+        all.filter(|id| !self.is_evicted(*id) && !self.is_abandoned(*id))
+    }
+
     /// Whether the disk left at the end of its drain, with no copies. A thief's word does not show that.
     pub fn has_left_drained(&self, disk: NodeId) -> bool {
         let condition = self.condition(disk);

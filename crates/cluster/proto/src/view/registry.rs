@@ -71,6 +71,11 @@ impl Node {
     }
 }
 
+impl KeyHistory {
+    /// The view keeps this many of a tenant's destroyed versions that some backup lacks.
+    pub const MOST_UNSAVED: usize = 256;
+}
+
 impl Condition {
     #[must_use]
     pub fn lasting(&self) -> Self {

@@ -204,6 +204,7 @@ pub enum NodeAction {
     Evict,
     EvictSharingNames,
     Resume,
+    ResumeNotStolen,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -60,6 +60,10 @@ pub async fn change(
         NodeAction::Evict => NodeChange::Evict,
         NodeAction::EvictSharingNames => NodeChange::EvictSharingNames,
         NodeAction::Resume => NodeChange::Resume,
+        NodeAction::ResumeNotStolen => {
+            caller.refuse_during_upgrade()?;
+            NodeChange::ResumeNotStolen
+        }
     };
     if change == NodeChange::Drain || change.evicts() && !caller.node.is_unconfirmed() {
         caller.node.refuse_while_restoring().await?;

@@ -537,7 +537,8 @@ impl Service {
         let ChangeNode { order, node, change } = request;
         let before = self.read().await?;
         let addressee = before.view.addressee(&node)?;
-        let (node, leaves) = (before.view.node_named(&node)?, change != NodeChange::Resume);
+        let leaves = change == NodeChange::Drain || change.evicts();
+        let node = before.view.node_named(&node)?;
         if leaves && !before.recovery.awaits_confirmation() {
             before.check_current()?;
         }

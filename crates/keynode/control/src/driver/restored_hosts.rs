@@ -128,11 +128,11 @@ impl Service {
         let known = state.view.nodes.get(&id);
         let has_started_there = known.is_some_and(|it| it.start > state.progress().era)
             && state.view.pins.get(&id).is_some_and(|pin| pin.host_key == host_key);
-        if request.kind == NodeKind::Storage
-            || self.voucher.is_none()
-            || !state.recovery.admits_only_restored_hosts(&state.view)
-            || has_started_there
-        {
+        let is_early = self.voucher.is_some()
+            && state.recovery.admits_only_restored_hosts(&state.view)
+            && !has_started_there;
+        let is_unconfirmed = state.view.unconfirmed_key_nodes().any(|it| it == id);
+        if request.kind == NodeKind::Storage || !(is_early || is_unconfirmed) {
             return Ok(());
         }
         // A caller must not be able to change the address of a voter that control knows.
@@ -144,11 +144,14 @@ impl Service {
             _ => {
                 // The node asks again at once.
                 tokio::time::sleep(ASK_TIMEOUT).await;
-                Err(ControlError::Unavailable(
+                let once = match is_early {
+                    true => "the storage nodes have been heard",
+                    false => "an operator has resumed it",
+                };
+                Err(ControlError::Unavailable(format!(
                     "it was restored, but not on this host with the same admin token, so this node \
-                     joins once the storage nodes have been heard; see `keyfall status`"
-                        .into(),
-                ))
+                     joins once {once}; see `keyfall status`"
+                )))
             }
         }
     }

@@ -28,7 +28,7 @@ fn result_of(theft: &Theft, step: TheftStep) -> &'static str {
             "The node is evicted, and gets no new key. Add a key node in its place. If its host had a \
              backup key, report that too, with --backup. Withdraw its credentials for any KMS."
         }
-        TheftStep::BackupKey if theft.backup_keys.as_ref().is_none_or(|it| it.may_be_another) => {
+        TheftStep::BackupKey if theft.backup_keys.is_none() => {
             "No voter keeps a backup that may be under the stolen key. Control does not know that key, and \
              may not refuse it, so never use it again. Make backups by hand in a new folder with a new \
              key, and `keyfall backup forget` the old ones."
@@ -212,7 +212,7 @@ impl Reporter {
                  Make a new key with `keyfall backup public-key`. Give each voter that and a new `dir` in \
                  `[backup]`, and restart it. Once the new backups are current, erase the old folders, which \
                  the stolen key still opens, and run `keyfall backup forget PLACE` for each.{}",
-                self.state.backups.backups_under_stolen_key(theft).join(", "),
+                self.state.backups.backups_under_stolen_key(&self.state.view, theft).join(", "),
                 match theft.backup_keys {
                     Some(_) => "",
                     None => " If none is under the stolen key, waive this step.",

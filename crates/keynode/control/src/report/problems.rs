@@ -36,8 +36,10 @@ impl Reporter {
         let stand_ins = up.iter().filter_map(|node| self.other_disk(*node));
         let failures = up.iter().filter_map(|node| self.failing_requests(*node));
         let clocks = up.iter().filter_map(|node| self.wrong_clock(*node));
+        let unconfirmed = self.state.view.unconfirmed_key_nodes();
         self.ranges_without_quorum()
             .into_iter()
+            .chain(unconfirmed.map(|node| self.unconfirmed_key_node(node)))
             .chain(self.too_few_key_voters())
             .chain(self.waiting_audits())
             .chain(self.needed_full_voters())
@@ -50,6 +52,15 @@ impl Reporter {
             .chain(clocks)
             .chain(failures)
             .collect()
+    }
+
+    fn unconfirmed_key_node(&self, node: NodeId) -> Blocker {
+        let name = keyfall_proto::operator::quoted(self.name(node));
+        let advice = format!(
+            "Control was restored without it, and a disk that was given up may know of its eviction. \
+             If it is still a member, run `keyfall node resume {name}`. Otherwise evict it again."
+        );
+        self.on_node(node, "key-node-unconfirmed", advice)
     }
 
     /// A storage node that was evicted only for silence would come back, were it not refused.

@@ -23,10 +23,19 @@ fn old_key(number: u8) -> Fingerprint {
     Fingerprint([number; 16])
 }
 
+/// As this release draws it before any incident.
 fn new_key(number: u8) -> Fingerprint {
+    key_after(0, number)
+}
+
+fn key_after(incident: u64, number: u8) -> Fingerprint {
     let mut key = old_key(number);
-    key.0[..2].copy_from_slice(&Fingerprint::MARK);
+    key.0[..2].copy_from_slice(&Fingerprint::mark_after(incident));
     key
+}
+
+fn last_incident(world: &World) -> u64 {
+    world.state.view.thefts.get_max().map_or(0, |(number, _)| *number)
 }
 
 fn take(world: &mut World, place: &str, step: BackupStep, key: Fingerprint) -> bool {
@@ -69,9 +78,10 @@ fn whatever_operators_do_no_run_begins_under_a_stolen_key() {
         for round in 10..40 {
             world.pass(Duration::from_secs(1));
             let place = *PLACES.choose(&mut rng).unwrap();
-            let other = [old_key(0), old_key(1), new_key(0), new_key(1)][rng.random_range(0..4)];
+            let fresh = key_after(last_incident(&world), round + 100);
+            let other = [old_key(0), old_key(1), new_key(0), fresh][rng.random_range(0..4)];
             let key = folders.get(place).copied().unwrap_or(other);
-            match rng.random_range(0..9) {
+            match rng.random_range(0..10) {
                 0..3 if back_up(&mut world, place, key) => _ = folders.insert(place, key),
                 // The folder's volume is not mounted, so the run fails after its beginning.
                 3 if folders.contains_key(place) => {
@@ -92,6 +102,11 @@ fn whatever_operators_do_no_run_begins_under_a_stolen_key() {
                     let newest = world.state.view.thefts.get_max().unwrap().0;
                     waive_first_step(&mut world, newest);
                 }
+                // A backup that was made offline, of which control has never heard.
+                9 => {
+                    report(&mut world, &format!("van {round}"));
+                    stolen.insert(other);
+                }
                 7 => earlier = world.state.clone(),
                 8 => {
                     let last = world.state.view.clone();
@@ -107,7 +122,7 @@ fn whatever_operators_do_no_run_begins_under_a_stolen_key() {
                 world.state.view.check_backup_key(run).is_ok()
             };
             assert!(!stolen.iter().copied().any(allows), "seed {seed}, round {round}");
-            assert!(allows(new_key(round)), "seed {seed}, round {round}");
+            assert!(allows(key_after(last_incident(&world), round)), "seed {seed}, round {round}");
         }
     }
 }
@@ -119,7 +134,10 @@ fn only_the_voters_whose_key_is_stolen_hold_the_first_step() {
         assert!(back_up(&mut world, place, new_key(key)));
     }
     let holding = |world: &World, number| {
-        world.state.backups.backups_under_stolen_key(&world.state.view.thefts[&number])
+        world
+            .state
+            .backups
+            .backups_under_stolen_key(&world.state.view, &world.state.view.thefts[&number])
     };
     report(&mut world, PLACES[3]);
     report(&mut world, PLACES[2]);
@@ -128,9 +146,9 @@ fn only_the_voters_whose_key_is_stolen_hold_the_first_step() {
 
     report(&mut world, "/auto");
     assert_eq!(holding(&world, 3), PLACES[..2], "either host's may be meant");
-    assert!(back_up(&mut world, "node-1:/new", new_key(4)));
+    assert!(back_up(&mut world, "node-1:/new", key_after(3, 4)));
     report(&mut world, "/auto");
-    assert!(back_up(&mut world, "node-1:/new", new_key(4)), "a repeat is no new theft");
+    assert!(back_up(&mut world, "node-1:/new", key_after(3, 4)), "a repeat is no new theft");
 }
 
 #[test]
@@ -164,7 +182,7 @@ fn after_a_theft_in_format_7_only_a_new_key_or_one_that_answered_it_begins_a_bac
     assert!(
         back_up(&mut world, PLACES[0], old_key(2)) && back_up(&mut world, PLACES[1], old_key(2))
     );
-    assert!(back_up(&mut world, PLACES[3], new_key(3)));
+    assert!(back_up(&mut world, PLACES[3], key_after(1, 3)));
 }
 
 #[test]
@@ -197,14 +215,13 @@ fn a_restore_keeps_the_key_of_a_backup_that_was_made_and_forgotten_since() {
 }
 
 #[test]
-fn an_incident_says_that_the_stolen_key_is_refused_only_if_control_knows_it() {
-    for (place, is_known) in [(PLACES[2], true), ("the van", false)] {
-        let mut world = World::new(3);
-        assert!(back_up(&mut world, PLACES[2], new_key(1)));
-        report(&mut world, place);
+fn an_incident_says_that_the_stolen_key_is_refused_unless_format_7_took_the_report() {
+    for (format, is_refused) in [(FormatVersion::V8, true), (FormatVersion::V7, false)] {
+        let mut world = World::in_format(3, 3, format);
+        report(&mut world, "the van");
         _ = world.apply(Command::FinishStep((1, TheftStep::BackupKey)));
         let advice = &world.reporter().incidents()[0].steps[0].advice;
-        assert_eq!(advice.contains("is refused from now on"), is_known, "{advice}");
-        assert_eq!(advice.contains("does not know that key"), !is_known, "{advice}");
+        assert_eq!(advice.contains("is refused from now on"), is_refused, "{advice}");
+        assert_eq!(advice.contains("does not know that key"), !is_refused, "{advice}");
     }
 }

@@ -14,8 +14,8 @@ impl BackupRecord {
         self.key.into_iter().chain(self.begun_key)
     }
 
-    fn may_be_under_stolen_key(&self, place: &str, theft: &Theft) -> bool {
-        let by_key = self.key.and_then(|key| theft.may_have_backup_key(key));
+    fn may_be_under_stolen_key(&self, view: &ClusterView, place: &str, theft: &Theft) -> bool {
+        let by_key = self.key.and_then(|key| view.may_have_backup_key(theft, key));
         by_key.unwrap_or_else(|| theft.may_open_backup(place))
     }
 }
@@ -59,8 +59,9 @@ impl Backups {
     pub(in crate::state) fn is_under_new_key(&self, view: &ClusterView, stolen: &Stolen) -> bool {
         place_of(view, stolen).is_some_and(|place| {
             let former = self.former_keys.iter().filter(|(at, _)| at == place).map(|it| it.1);
-            let is_barred =
-                |key| view.thefts.values().any(|it| it.may_have_backup_key(key) == Some(true));
+            let is_barred = |key| {
+                view.thefts.values().any(|it| view.may_have_backup_key(it, key) == Some(true))
+            };
             !former.chain(self.by_place.get(place).and_then(|it| it.key)).all(is_barred)
         })
     }
@@ -68,18 +69,18 @@ impl Backups {
     /// The incident for which the backup at `place` gets no new key, if control can tell.
     pub fn incident_of(&self, view: &ClusterView, place: &str) -> Option<u64> {
         let record = self.by_place.get(place)?;
-        let is_it = |theft: &Theft| match record.key.and_then(|key| theft.may_have_backup_key(key))
-        {
-            Some(has_key) => has_key,
-            None => theft.may_be_stolen_backup(place),
-        };
+        let is_it =
+            |theft: &Theft| match record.key.and_then(|key| view.may_have_backup_key(theft, key)) {
+                Some(has_key) => has_key,
+                None => theft.may_be_stolen_backup(place),
+            };
         view.thefts.iter().find(|(_, theft)| is_it(theft)).map(|(number, _)| *number)
     }
 
     /// The places at which voters may go on putting new keys under a stolen backup's key.
-    pub fn backups_under_stolen_key(&self, theft: &Theft) -> Vec<String> {
+    pub fn backups_under_stolen_key(&self, view: &ClusterView, theft: &Theft) -> Vec<String> {
         let kept = self.by_place.iter().filter(|(_, it)| it.has_keeper);
-        let suspect = kept.filter(|(place, it)| it.may_be_under_stolen_key(place, theft));
+        let suspect = kept.filter(|(place, it)| it.may_be_under_stolen_key(view, place, theft));
         suspect.map(|(place, _)| place.clone()).collect()
     }
 }

@@ -5,7 +5,7 @@ use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{AbandonedNodes, NodeChange, Order};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::{EVERY_DISK, Membership, NodeKind};
-use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, SurveyId};
+use keyfall_types::{FormatVersion, GroupId, Incarnation, NodeId, Start, SurveyId};
 
 use crate::rebuilds::lost_majority;
 use crate::state::audit::About;
@@ -22,6 +22,7 @@ impl State {
             if !self.members.mark_abandoned(cx!(self), actor, id) {
                 continue;
             }
+            self.withdraw_unused_tokens(id);
             match self.view.nodes[&id].kind {
                 _ if self.view.is_evicted(id) => {}
                 NodeKind::Storage => {
@@ -59,13 +60,21 @@ impl State {
         self.add_node(node);
         self.members.keep_out(cx!(self), id);
         self.evict(actor, id);
-        let is_storage = self.view.is_storage(id);
-        cx!(self).change_condition(id, |it| it.is_withdrawn = is_storage);
+        self.withdraw_unused_tokens(id);
         // A restored control may only have forgotten the node.
         if !self.recovery.was_restored() {
             self.members.note_never_started(cx!(self), id);
         }
         Ok(())
+    }
+
+    /// A storage node that has never started is sent away for good, since all its join tokens would
+    /// work again if it were resumed. A key node never comes back anyway.
+    fn withdraw_unused_tokens(&mut self, id: NodeId) {
+        let is_unused = self.view.nodes[&id].start == Start(0) && !id.is_further_disk();
+        if is_unused && self.view.is_storage(id) && self.format() >= FormatVersion::V8 {
+            cx!(self).change_condition(id, |it| it.is_withdrawn = true);
+        }
     }
 
     fn change_member(
@@ -81,7 +90,8 @@ impl State {
             self.members.check_change(&self.view, id, change)?;
         }
         let (action, reason) = match change {
-            NodeChange::Resume => {
+            NodeChange::Resume | NodeChange::ResumeNotStolen => {
+                self.view.restoration.unconfirmed_key_nodes.remove(&id);
                 return self.members.resume_by_order(
                     cx!(self),
                     &self.recovery,
@@ -96,6 +106,9 @@ impl State {
             NodeChange::EvictSharingNames => ("evict-sharing-names", Reason::Evict),
         };
         if node.membership == Membership::Evicted {
+            if change.evicts() {
+                self.withdraw_unused_tokens(id);
+            }
             if self.members.confirm_eviction(cx!(self), id, change) {
                 self.audit(&order.actor, action, About::Cluster, node.name);
                 placement::give_up_pairs_of(&mut self.view, id);
@@ -111,6 +124,9 @@ impl State {
             self.members.keep_out(cx!(self), id);
             placement::give_up_pairs_of(&mut self.view, id);
             self.begin_departure(&order.actor, id, reason);
+            if change.evicts() {
+                self.withdraw_unused_tokens(id);
+            }
             let shares = change == NodeChange::EvictSharingNames;
             cx!(self).change_condition(id, |it| it.gets_names = it.barred && shares);
         } else {
@@ -226,6 +242,8 @@ impl State {
         change: NodeChange,
     ) -> ControlResult<()> {
         let disks = self.view.members_meant_by(addressee);
+        let change =
+            if change == NodeChange::ResumeNotStolen { NodeChange::Resume } else { change };
         if change == NodeChange::Resume {
             for id in Vec::from_iter(self.view.disks_of(addressee.node())) {
                 self.evidence.keep_theft_of_disk(&self.view, &self.members, id);

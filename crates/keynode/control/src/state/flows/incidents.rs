@@ -114,7 +114,9 @@ impl State {
         };
         match step {
             TheftStep::ShutOut => self.view.stolen_disks(theft).iter().all(is_out),
-            TheftStep::BackupKey => self.backups.backups_under_stolen_key(theft).is_empty(),
+            TheftStep::BackupKey => {
+                self.backups.backups_under_stolen_key(&self.view, theft).is_empty()
+            }
             _ if !theft.is_contained() => false,
             // A data key goes only with the tenant's key that wraps it.
             TheftStep::TenantKeys | TheftStep::DataKeys => {

@@ -86,6 +86,11 @@ impl State {
         memory.view.take_if(|view| !self.is_news(view));
         let tenant = |id: &TenantId| self.view.tenants.get(id);
         memory.keys.retain(|id, known| tenant(id).is_none_or(|it| adds_to(*id, known, it)));
+        for (id, versions) in &mut memory.past_keys.0 {
+            let known = self.keys.tenants().get(id);
+            versions.retain(|version, _| known.is_none_or(|it| !it.versions.contains_key(version)));
+        }
+        memory.past_keys.0.retain(|_, versions| !versions.is_empty());
         // One tenant with copies stays in the traces, to show that the disk has any.
         let used = memory.traces.iter().find(|(_, it)| !it.used.is_empty()).map(|(id, _)| *id);
         memory.traces.retain(|id, traces| {

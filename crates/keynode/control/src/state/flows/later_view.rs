@@ -72,6 +72,9 @@ impl State {
             self.view.ca_bundle.clone_from(ca_bundle);
             tenants.iter().for_each(|(id, theirs)| keys::take_tenant(&mut self.view, *id, theirs));
             self.take_nodes_and_groups(later);
+            let mut unconfirmed = Vec::from_iter(later.restoration.unconfirmed_key_nodes.clone());
+            unconfirmed.retain(|id| !self.recovery.has_started_since_restore(&self.view, *id));
+            self.view.restoration.unconfirmed_key_nodes = unconfirmed.into_iter().collect();
         } else {
             keys::take_late_limits(cx!(self), later, source);
             self.take_late_nodes(later);

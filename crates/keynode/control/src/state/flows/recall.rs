@@ -4,7 +4,7 @@ use keyfall_disk::Format;
 use keyfall_member::Memory;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::lease::{DiskMark, Register};
-use keyfall_proto::operator::{Administer, Administration, NodeChange};
+use keyfall_proto::operator::{Administer, Administration, NodeChange, quoted};
 use keyfall_proto::settings::Founder;
 use keyfall_proto::view::{ClusterView, NodeKind};
 use keyfall_raft::is_gap_in_terms;
@@ -12,7 +12,9 @@ use keyfall_types::{FormatVersion, NodeId, Revision, Start, Timestamp};
 
 use crate::state::audit::About;
 use crate::state::context::cx;
-use crate::state::{CLUSTER_ACTOR, Command, Era, MemoryPiece, Reason, State, access, check_name};
+use crate::state::{
+    CLUSTER_ACTOR, Command, Era, MemoryPiece, Reason, State, access, check_name, invalid,
+};
 
 impl State {
     /// `None` until the cluster is founded.
@@ -82,7 +84,7 @@ impl State {
             || self.recovery.adds_to_newest_view(&self.view, &self.members, view)
     }
 
-    fn take_memory(&mut self, node: NodeId, Memory { view, keys, traces }: Memory) {
+    fn take_memory(&mut self, node: NodeId, Memory { view, keys, traces, past_keys }: Memory) {
         let lost = view.filter(|view| self.is_news(view));
         let view = lost.clone().filter(|view| self.recovery.is_newest(view.revision));
         let nodes = view.iter().map(|view| &view.nodes).chain([&self.view.nodes]);
@@ -109,9 +111,13 @@ impl State {
         view.iter().for_each(|view| {
             self.keys.recall_routine_jobs(cx!(self), &self.jobs, &self.backups, view)
         });
-        view.iter().for_each(|view| {
-            self.keys.recall_destroyed_versions(&mut self.view, &self.backups, &before, view)
-        });
+        self.keys.recall_destroyed_versions(
+            &mut self.view,
+            &self.backups,
+            &before,
+            view.as_ref(),
+            &past_keys,
+        );
     }
 
     /// Ends each wait that has no more reason.
@@ -127,6 +133,10 @@ impl State {
             && self.recovery.has_given_up_a_disk(&self.view)
             && self.format() >= FormatVersion::V8
         {
+            let members = self.view.key_nodes().map(|(id, _)| id);
+            let unstarted =
+                members.filter(|id| !self.recovery.has_started_since_restore(&self.view, *id));
+            self.view.restoration.unconfirmed_key_nodes = unstarted.collect();
             let later = self.view.restoration.later_admins.clone();
             let later = later.into_iter().map(|(name, token)| (name, Some(token)));
             for (name, token) in self.view.admins.clone().into_iter().chain(later) {
@@ -162,6 +172,20 @@ impl State {
                     (self.view.awaits_disks() || self.recovery.awaits_disk_of(*id))
                         && (self.members[id].stays_out || self.view.is_with_thief(*id))
                 });
+                let may_be_meant_so = |id: &&NodeId| {
+                    self.view.is_with_thief(**id)
+                        && !self.recovery.has_started_since_restore(&self.view, **id)
+                };
+                if let Some(id) = disks.iter().find(may_be_meant_so)
+                    && !only_gives_up
+                    && self.format() >= FormatVersion::V8
+                {
+                    let name = quoted(self.view.nodes[id].node_name());
+                    return invalid(format!(
+                        "control does not wait for {name}, which is reported as stolen. If no thief \
+                         has it, run `keyfall node resume {name} --not-stolen`"
+                    ));
+                }
                 self.give_up_on(&order.actor, &disks);
                 return Ok(only_gives_up && self.format() >= FormatVersion::V8);
             }

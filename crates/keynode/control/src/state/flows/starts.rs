@@ -144,6 +144,7 @@ impl State {
             self.members.note_former_folder(cx!(self), id, "its `segments` or `catalog`");
         }
         members::note_folder_wait(cx!(self), id, suspects_folder);
+        self.view.restoration.unconfirmed_key_nodes.remove(&id);
         placement::end_writes_of_earlier_start(&mut self.view, &self.members, id);
         let answer = self.members.begin_start(cx!(self), &self.recovery, id, request);
         if is_unconfirmed {

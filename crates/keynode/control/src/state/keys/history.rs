@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use keyfall_member::PastKeys;
 use keyfall_proto::view::{Act, ClusterView, KeyEnd, KeyHistory, KeyState, changes};
 use keyfall_types::{FormatVersion, KeyVersion, Revision, TenantId};
 
@@ -13,9 +14,6 @@ use crate::state::{Backups, Destroyed};
 /// The view keeps the history of this many latest versions, destroyed ones too. A restore from a
 /// backup that has such a version certifies it again.
 const LATEST_VERSIONS: usize = 16;
-/// The view also keeps this many destroyed versions that some backup lacks. Every node stores
-/// the view, so they are bounded.
-const VERSIONS_SINCE_BACKUP: usize = 256;
 const UNKNOWN_ACTOR: &str = "unknown";
 
 impl VersionRecord {
@@ -55,7 +53,7 @@ impl Keys {
         let unsaved = unsaved.take_while(|(_, it)| has_backup && is_unsaved(it.created_revision));
         let unsaved =
             unsaved.filter(|(_, it)| it.destroyed_at.is_some()).map(|(version, _)| *version);
-        let kept = latest.chain(unsaved.take(VERSIONS_SINCE_BACKUP));
+        let kept = latest.chain(unsaved.take(KeyHistory::MOST_UNSAVED));
         let history = kept.chain(tenant.revoked_versions()).map(|version| {
             let is_exposing = self.tenants[&id].exposing_versions.contains(&version);
             let mut history = versions[&version].history(view.format, is_exposing);
@@ -74,10 +72,15 @@ impl Keys {
         view: &mut ClusterView,
         backups: &Backups,
         before: &OrdMap<TenantId, Arc<TenantRecord>>,
-        later: &ClusterView,
+        later: Option<&ClusterView>,
+        PastKeys(past): &PastKeys,
     ) {
-        for (&id, theirs) in &later.tenants {
-            let ended = theirs.history.iter().filter_map(|(&version, history)| {
+        let of_view =
+            later.iter().flat_map(|it| &it.tenants).map(|(id, it)| (*id, &it.history, it.active));
+        let of_past =
+            past.iter().filter_map(|(id, it)| Some((*id, it, view.tenants.get(id)?.active)));
+        for (id, histories, active) in Vec::from_iter(of_past.chain(of_view)) {
+            let ended = histories.iter().filter_map(|(&version, history)| {
                 let is_new = before.get(&id).is_none_or(|it| !it.versions.contains_key(&version));
                 let is_gone = view.key_state(id, version) == Some(KeyState::Destroyed);
                 Some((version, history, history.destroyed.filter(|_| is_new && is_gone)?))
@@ -94,7 +97,7 @@ impl Keys {
                     made_after: first.made_after,
                     revoked: Some(history.revoked.clone().unwrap_or(unknown)),
                     destroyed_at: Some(end.time),
-                    heirs: Some(version.next()..=theirs.active),
+                    heirs: Some(version.next()..=active),
                     is_creation_undated: history.created_at.is_none(),
                     is_revocation_undated: history.revoked.is_none(),
                     job: history.job,

@@ -99,7 +99,6 @@ fn a_disk_that_registered_before_format_4_brings_its_clock_though_it_notes_no_er
 }
 
 #[test]
-#[should_panic = "open bug: restore-forgets-destroyed-key"]
 fn a_restore_lists_each_of_three_hundred_versions_that_were_destroyed_since() {
     use keyfall_proto::operator::BackupStep::{Begin, Finish};
     let mut world = World::new(3);
@@ -113,9 +112,16 @@ fn a_restore_lists_each_of_three_hundred_versions_that_were_destroyed_since() {
     }
     world.reprotect();
     world.prove();
+    let mut past_keys = keyfall_member::PastKeys::default();
+    past_keys.follow(&world.state.view);
     world.change_keys(order(), KeyOrder::Rotate).unwrap();
-    super::recall::restore_and_start(&mut world, &backup);
+    past_keys.follow(&world.state.view);
+    let last = keyfall_member::Memory::of(world.state.view.clone());
+    world.lose_control(&backup);
+    // The disk that is heard first was away meanwhile.
+    world.answer(11, last.clone());
+    let whole = keyfall_member::Memory { past_keys, ..last };
+    [12, 13].into_iter().for_each(|id| world.answer(id, whole.clone()));
     let is_listed = |it| world.state.keys.tenants()[&TENANT].versions.contains_key(&KeyVersion(it));
-    assert!(is_listed(100));
-    assert!(is_listed(2), "open bug: restore-forgets-destroyed-key");
+    assert!((1..=300).all(is_listed));
 }

@@ -81,7 +81,10 @@ fn stays_stolen_when_given_up_after(answering: &[u32]) -> bool {
     answering.iter().for_each(|id| world.answer(*id, last.clone()));
     _ = world.change_node(14, NodeChange::Resume);
     (11..14).for_each(|id| world.answer(id, last.clone()));
-    world.state.view.is_with_thief(NodeId(14))
+    let stays_stolen = world.state.view.is_with_thief(NodeId(14));
+    world.change_node(14, NodeChange::ResumeNotStolen).unwrap();
+    assert!(!world.state.view.is_with_thief(NodeId(14)));
+    stays_stolen
 }
 
 #[test]
@@ -92,8 +95,6 @@ fn while_a_disk_is_awaited_no_order_to_give_one_up_ends_a_theft() {
 }
 
 #[test]
-#[should_panic = "open bug: giving-up-a-disk-ends-a-theft"]
 fn an_order_to_give_up_a_disk_ends_no_theft_though_the_wait_has_just_ended() {
-    let stays_stolen = stays_stolen_when_given_up_after(&[11, 12, 13]);
-    assert!(stays_stolen, "open bug: giving-up-a-disk-ends-a-theft");
+    assert!(stays_stolen_when_given_up_after(&[11, 12, 13]));
 }
