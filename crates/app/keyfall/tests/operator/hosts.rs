@@ -122,7 +122,10 @@ async fn a_storage_node_refuses_a_spent_token_before_it_has_heard_from_control()
     cluster.run(&format!("join {token} --dir other"));
     cluster.run(&format!("join {token} --dir nodes/key-1"));
     cluster.signal("key-1", Signal::HUP);
-    until_refused(&cluster, "other").await;
+    let polling = keyfall_testing::Polling { every_ms: 100, limit: Duration::from_secs(30) };
+    let is_spent =
+        async || answers_to(&cluster, "other").await.contains(&Some(RpcError::OtherHost));
+    polling.until("a refusal", is_spent).await;
     // The order returns once each storage node has stored the view.
     cluster.tenant("acme");
     cluster.run("key revoke acme --yes");
@@ -139,7 +142,6 @@ async fn a_storage_node_refuses_a_spent_token_before_it_has_heard_from_control()
         net.shutdown();
         refusal
     };
-    let polling = keyfall_testing::Polling { every_ms: 100, limit: Duration::from_secs(30) };
     polling.until("its answer to the voter", async || ask_as("nodes/key-1").await.is_none()).await;
     assert_eq!(ask_as("other").await, Some(RpcError::OtherHost));
 }
