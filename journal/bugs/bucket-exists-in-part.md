@@ -28,7 +28,7 @@ That installation is out of turn, and a merge keeps the left half's copy. A writ
 
 **Left.** A write that began before the moment can still commit under the earlier setting, until its range has the new one. That is always before the change returns. A read of a version from before the change can lack the header `x-amz-version-id: null` for as long.
 
-**Test.** `versioning_and_default_retention_change_for_all_of_a_buckets_keys_at_once` has four clients write to the first and last ranges during each change. `a_merge_lets_no_late_write_replace_a_version_under_the_earlier_setting` has the merge.
+**Test.** `versioning_and_default_retention_change_for_all_of_a_buckets_keys_at_once` has twelve clients write to the first and last ranges during each change. `a_merge_lets_no_late_write_replace_a_version_under_the_earlier_setting` has the merge. On real processes, one client saw mixed settings in 20 changes of 20 before the fix, and in none of 20 after it.
 
 ## Each request walked all the ranges
 

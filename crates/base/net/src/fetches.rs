@@ -94,6 +94,14 @@ impl<K: Hash + Eq + Clone, E: Clone> Fetches<K, E> {
         }
     }
 
+    /// Whether fetches of it have just failed, or one is taking long.
+    pub fn is_stuck(&self, key: &K) -> bool {
+        match self.awaited.lock().get(key) {
+            Some(it) => it.failure.borrow().is_some() || it.since.elapsed() >= STUCK_AFTER,
+            None => self.failed.peek(key).is_some_and(|(_, left)| left.elapsed() < STUCK_AFTER),
+        }
+    }
+
     /// Also says until when the caller may wait.
     fn join<'a>(&'a self, key: &'a K, latest: Instant) -> (Waiter<'a, K, E>, Instant) {
         let mut all = self.awaited.lock();

@@ -90,6 +90,10 @@ impl ChunkCache {
         }
     }
 
+    pub fn is_stuck(&self, chunk: &ChunkRef, fenced_versions: u32) -> bool {
+        self.fetches.is_stuck(&(chunk.id, fenced_versions))
+    }
+
     /// Readers of one chunk at one time share a single `fetch`.
     pub async fn get_or_fetch(
         &self,

@@ -49,6 +49,11 @@ impl Replicas {
         self.0.cache.note_download(subject)
     }
 
+    /// Whether a read of it would most likely only wait, or fail.
+    pub fn is_stuck(&self, tenant: TenantId, chunk: &ChunkRef) -> bool {
+        self.0.cache.is_stuck(chunk, self.0.member.view().fenced_versions(tenant))
+    }
+
     pub async fn read(
         &self,
         tenant: TenantId,

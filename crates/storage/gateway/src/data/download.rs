@@ -166,7 +166,11 @@ async fn read(
 ) -> S3Result<Bytes> {
     let read = pin!(backend.replicas.read(tenant, &chunk, demand));
     let step = Step::Read { bytes: chunk.len.into() };
-    let plain = backend.turns.take(tenant, &exchange, step, uncontained(read)).await;
+    // The readers of a lost chunk would pile up in the queue for turns, ahead of sound chunks' readers.
+    let plain = match step.takes_a_turn() && backend.replicas.is_stuck(tenant, &chunk) {
+        true => uncontained(read).await,
+        false => backend.turns.take(tenant, &exchange, step, uncontained(read)).await,
+    };
     let plain = plain.map_err(store_failed)?;
     let bytes = plain.slice(wanted.start as usize..wanted.end as usize);
     Ok(counted(bytes, memory))

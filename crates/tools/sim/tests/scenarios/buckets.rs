@@ -234,10 +234,10 @@ async fn with_many_ranges() -> Scene {
     let mut shape = Shape::of(3);
     shape.settings.range_split_bytes = 16 << 10;
     let scene = Scene::shaped(shape).await;
-    for number in 0..60 {
+    for number in 0..200 {
         put_empty(&scene, 0, &format!("m{number:0>900}")).await;
     }
-    sleep(Duration::from_secs(5)).await;
+    sleep(Duration::from_secs(20)).await;
     scene
 }
 
@@ -266,7 +266,7 @@ async fn check_one_moment(scene: &Scene, change: Request, is_new: impl AsyncFn(&
         assert!(has_begun.get(), "no write met the change");
         has_returned.set(true);
     };
-    tokio::join!(change, client(0), client(1), client(2), client(3));
+    tokio::join!(change, futures::future::join_all((0..12).map(client)));
 }
 
 #[test]
