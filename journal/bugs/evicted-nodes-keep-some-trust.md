@@ -50,3 +50,7 @@ The third would need a mark in the stored view and a record of each rejoining, w
 **Cost.** A report stops a running node that the cluster may need, until an admin waives the step. A stolen node that is switched on no longer erases its disk. A node that was evicted with no incident keeps its trust, so the expected failure stays.
 
 **Tests.** `a_stolen_node_that_runs_learns_of_no_later_tenant`, `a_node_stays_stolen_after_a_waiver_and_a_tenants_own_export_says_so` and `a_stolen_storage_node_is_locked_out_unless_an_operator_needs_it`.
+
+**Other nodes refuse a stolen member too.** One of three storage nodes cannot be evicted, and its identity could still read and drop the others' copies. Each node now treats a locked-out caller as an evicted one. The ranges send it no entries, and take neither its votes nor its entries. That follows from the view alone, so a waiver undoes it, which an eviction would not have allowed. `the_others_take_no_call_from_a_stolen_node_that_cannot_be_evicted` checks the calls.
+
+**Left.** The step `shut-out` still waits for the eviction, and with it a rotation of access keys. Ending the step at the lock-out would take away the waiver by which an operator gets at that node's last copies. `test_access_keys_are_rotated_beside_a_stolen_node_that_cannot_be_evicted` is expected to fail.

@@ -189,6 +189,34 @@ async fn rule_4_a_stopped_node_blocks_destruction_until_it_is_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_others_take_no_call_from_a_stolen_node_that_cannot_be_evicted() {
+    let (cluster, s3) = loaded(3).await;
+    let (nodes, copy) = (cluster.storage_nodes(), under_first_key(&cluster).remove(0));
+    let (holder, stolen) = (NodeConfig::load(&nodes[0].config_path()).unwrap(), &nodes[2]);
+    let listed = cluster.json("node list");
+    let listed = listed.as_array().unwrap().iter().find(|node| node["name"] == *holder.name);
+    let holder_id = NodeId(listed.unwrap()["id"].as_u64().unwrap() as u32);
+    cluster.dev(&format!("stop {}", stolen.name));
+    let (thief, _) = act_as(stolen, Role::Storage).await;
+    thief.set_address(holder_id, &holder.advertise);
+    let read =
+        ReadChunk { tenant: copy.owner.object.tenant, chunk: copy.chunk, fenced_versions: 1 };
+    assert_eq!(thief.call(holder_id, read.clone(), CALL_TIMEOUT).await.err(), None);
+
+    let report = format!("incident open --storage-node {} --yes", stolen.name);
+    assert_eq!(cluster.try_run(&report).0, 3);
+    let refused = Some(RpcError::Evicted);
+    assert_eq!(thief.call(holder_id, read, CALL_TIMEOUT).await.err(), refused);
+    let drop = DropCopies { chunks: vec![(copy.chunk.group, copy.chunk.id)] };
+    assert_eq!(thief.call(holder_id, drop, CALL_TIMEOUT).await.err(), refused);
+    write_objects(&s3[0], "new").await;
+
+    cluster.run("incident waive shut-out --reason Needed --yes");
+    cluster.dev(&format!("start {}", stolen.name));
+    read_objects(&s3[2], "new").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_evicted_node_gets_no_key_and_no_data_until_it_is_a_member_again() {
     let (cluster, s3) = loaded(4).await;
     let nodes = cluster.storage_nodes();

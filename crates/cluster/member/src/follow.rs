@@ -119,6 +119,10 @@ impl Shared {
 
     fn publish(&self, view: Arc<ClusterView>, addresses: &Addresses) {
         let old = self.view.load_full();
+        // A stolen node that the cluster cannot evict yet may call no more than an evicted one.
+        let judge_calls_of = |id| {
+            self.finder().net().set_evicted(id, view.is_evicted(id) || view.is_locked_out(id));
+        };
         if !old.nodes.ptr_eq(&view.nodes) {
             for (id, node) in changes(&old.nodes, &view.nodes) {
                 if let Some(node) = node {
@@ -126,7 +130,7 @@ impl Shared {
                         NodeKind::KeyVoter => addresses.learn(*id, &node.address),
                         _ => self.finder().net().set_address(*id, &node.address),
                     }
-                    self.finder().net().set_evicted(*id, view.is_evicted(*id));
+                    judge_calls_of(*id);
                     self.finder().net().note_return(*id);
                     let is_near = view.nodes.get(&self.me).is_some_and(|me| me.zone == node.zone);
                     self.finder().net().set_in_own_zone(*id, is_near);
@@ -134,6 +138,9 @@ impl Shared {
             }
             self.finder().net().add_joined(changes(&old.nodes, &view.nodes).map(|(id, _)| *id));
             self.finder().set_voters(view.key_voters().collect());
+        }
+        if !old.thefts.ptr_eq(&view.thefts) || !old.conditions.ptr_eq(&view.conditions) {
+            view.thefts.values().flat_map(|it| view.stolen_disks(it)).for_each(judge_calls_of);
         }
         if crate::have_other_pins(&old, &view) {
             crate::take_pins(self.finder().net(), &view);

@@ -278,7 +278,7 @@ impl Reporter {
         );
         let lock = match theft.stolen() {
             Stolen::StorageNode(_) => {
-                " It gets no lease and no key, but other nodes still take its calls. If you need its \
+                " It gets no lease and no key, and other nodes refuse its requests. If you need its \
                  copies, waive this step and start it."
             }
             _ => "",

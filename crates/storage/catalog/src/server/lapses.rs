@@ -22,9 +22,11 @@ impl Lapses {
         Self { member, nodes: Arc::default() }
     }
 
-    /// A node with no lease of its own would not hear of the other's renewal.
+    /// A node with no lease of its own would not hear of the other's renewal. One that is locked out
+    /// gets no renewal, however long ago its lease ended.
     pub fn includes(&self, node: NodeId) -> bool {
         self.nodes.read().contains(&node) && self.member.has_lease()
+            || self.member.view().is_locked_out(node)
     }
 
     /// A node that has started again recovers by itself, so it need not wait for its first lease.

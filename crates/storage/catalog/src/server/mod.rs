@@ -151,7 +151,10 @@ impl Ranges {
             Arc::new(move || Some(absences::possible_holders(&viewer.view())));
         let viewer = member.clone();
         config.memory = memory;
-        config.is_barred = Arc::new(move |id| viewer.view().is_denied_names(id));
+        config.is_barred = Arc::new(move |id| {
+            let view = viewer.view();
+            view.is_denied_names(id) || view.is_locked_out(id)
+        });
         let viewer = member.clone();
         config.knows_who_is_barred = Arc::new(move || viewer.has_lease());
         let viewer = member.clone();
