@@ -210,11 +210,13 @@ impl ClusterView {
     /// Some may have expired.
     pub fn access_keys_at_risk(&self) -> impl Iterator<Item = (&String, &AccessKey)> {
         let keys = self.leaked_credential_version.iter().flat_map(|_| &self.access_keys);
-        keys.filter(|(_, key)| {
-            let version = key.credential_version.or(Some(KeyVersion::FIRST));
-            let waived = self.tenants.get(&key.tenant).and_then(|it| it.waived_credential_version);
-            version <= self.leaked_credential_version && waived < self.leaked_credential_version
-        })
+        keys.filter(|(_, key)| self.is_at_risk(key))
+    }
+
+    pub fn is_at_risk(&self, key: &AccessKey) -> bool {
+        let version = key.credential_version.or(Some(KeyVersion::FIRST));
+        let waived = self.tenants.get(&key.tenant).and_then(|it| it.waived_credential_version);
+        version <= self.leaked_credential_version && waived < self.leaked_credential_version
     }
 
     pub fn is_evicted(&self, node: NodeId) -> bool {

@@ -163,7 +163,19 @@ impl ClusterView {
     }
 
     pub fn token_names(&self) -> impl Iterator<Item = &str> {
-        self.admins.iter().filter(|(_, entry)| entry.is_some()).map(|it| &**it.0)
+        self.tokens().map(|(name, _)| name)
+    }
+
+    /// The name and the entry of each admin token that may work. That includes those which
+    /// a restored control takes over from a key node's file at their next use.
+    pub fn tokens(&self) -> impl Iterator<Item = (&str, &String)> {
+        let later = self
+            .restoration
+            .later_admins
+            .iter()
+            .filter(|(name, _)| !self.admins.contains_key(*name));
+        let known = self.admins.iter().filter_map(|(name, entry)| Some((name, entry.as_ref()?)));
+        known.chain(later).map(|(name, entry)| (&**name, entry))
     }
 
     pub fn has_voters(&self, voters: &BTreeSet<NodeId>) -> bool {

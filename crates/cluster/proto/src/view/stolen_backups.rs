@@ -21,6 +21,8 @@ pub struct StolenBackupKeys {
     pub known: BTreeSet<Fingerprint>,
     /// Control did not know the stolen backup's key, so `known` has every key that it did know.
     pub may_be_another: bool,
+    /// The place may have had a backup before format 8, which recorded no keys and no forgotten places.
+    pub may_be_older: bool,
 }
 
 /// A run that would put the live keys into a backup.
@@ -43,8 +45,15 @@ impl ClusterView {
 
     /// `None` if the theft was reported before format 8.
     pub fn may_have_backup_key(&self, theft: &Theft, key: Fingerprint) -> Option<bool> {
-        let StolenBackupKeys { known, may_be_another } = theft.backup_keys.as_ref()?;
-        Some(known.contains(&key) || *may_be_another && !self.is_key_later_than(theft, key))
+        let StolenBackupKeys { known, may_be_another, may_be_older } =
+            theft.backup_keys.as_ref()?;
+        let last = self.thefts.get_max().map_or(0, |(number, _)| *number);
+        let is_older = || !(0..=last).any(|incident| key.is_marked_after(incident));
+        Some(
+            known.contains(&key)
+                || *may_be_another && !self.is_key_later_than(theft, key)
+                || *may_be_older && is_older(),
+        )
     }
 
     fn may_open(&self, theft: &Theft, run: BackupRun) -> bool {

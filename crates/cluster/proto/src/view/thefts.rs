@@ -88,6 +88,9 @@ pub struct Theft {
     /// The reason and the time of the theft, if later reports have added to the first.
     #[serde(default, with = "keyfall_types::since_v8")]
     amended: Option<Incident>,
+    /// The thief's last token is gone, and the secrets that it could show count as stolen.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub counts_shown_secrets: bool,
 }
 
 fn token_mark(entry: &str) -> String {
@@ -120,6 +123,7 @@ impl Theft {
             outlasts_waivers,
             counts_data_keys,
             amended: None,
+            counts_shown_secrets: false,
         }
     }
 
@@ -310,6 +314,7 @@ impl Theft {
             self.containment = self.containment.max(other.containment);
             self.ca = self.ca.max(other.ca);
             other.amended.inspect(|cause| self.amend(cause));
+            self.counts_shown_secrets |= other.counts_shown_secrets;
             self.has_returned |= other.has_returned;
             self.tokens.extend(other.tokens);
         }

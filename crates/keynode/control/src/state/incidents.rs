@@ -23,31 +23,44 @@ fn next_incident(view: &ClusterView) -> u64 {
     view.thefts.get_max().map_or(1, |(last, _)| last + 1)
 }
 
-fn stolen_tokens<'a>(view: &'a ClusterView, theft: &Theft) -> impl Iterator<Item = &'a str> {
-    let admins = view.admins.iter();
-    admins
-        .filter(|(_, entry)| entry.as_ref().is_some_and(|it| theft.may_have_token(it)))
-        .map(|it| &**it.0)
+/// The entries of the tokens that may work. Format 7 overlooks those that a restore lacked.
+fn tokens(view: &ClusterView) -> Vec<String> {
+    let counts = |name: &str| view.format >= FormatVersion::V8 || view.admins.contains_key(name);
+    view.tokens().filter(|(name, _)| counts(name)).map(|(_, entry)| entry.clone()).collect()
 }
 
-/// Call this after a token is removed. If it was the thief's last, every secret made so far counts
-/// as stolen, since that token could show them.
+/// Call this after an operator has removed a token, so that a rotation may follow at once.
 pub(super) fn note_token_removal(view: &mut ClusterView) {
     let step = TheftStep::AdminTokens;
     let ending =
         view.open_thefts().filter(|(_, it)| it.awaits(step) && has_only_own_token(view, it));
     for number in Vec::from_iter(ending.map(|(number, _)| number)) {
-        let version = access::leak_credential_key(view);
-        theft_mut(view, number).suspect_secrets_of(version);
+        count_shown_secrets(view, number);
     }
+}
+
+/// Call this before the step `admin-tokens` is done. The thief's last token may have gone in another
+/// way than by a removal, as in a restore.
+pub(super) fn note_end_of_stolen_tokens(view: &mut ClusterView, number: u64) {
+    if view.format >= FormatVersion::V8 && !view.thefts[&number].counts_shown_secrets {
+        count_shown_secrets(view, number);
+    }
+}
+
+/// Every secret made so far counts as stolen, since a stolen token could show it.
+fn count_shown_secrets(view: &mut ClusterView, number: u64) {
+    let (version, format) = (access::leak_credential_key(view), view.format);
+    let theft = theft_mut(view, number);
+    theft.suspect_secrets_of(version);
+    theft.counts_shown_secrets = format >= FormatVersion::V8;
 }
 
 /// Whatever was made until now counts as stolen, and so is replaced from now on.
 pub(super) fn contain(view: &mut ClusterView, number: u64) {
     let (revision, version) = (view.next_revision(), access::leak_credential_key(view));
-    let admins = view.admins.clone();
+    let tokens = tokens(view);
     let theft = theft_mut(view, number);
-    theft.suspect_tokens(admins.values().flatten());
+    theft.suspect_tokens(tokens.iter());
     theft.contain(revision, version);
 }
 
@@ -177,7 +190,7 @@ pub(super) fn add_incident(
     if cx.view.format >= FormatVersion::V8 {
         theft.enter_format_8();
     }
-    theft.suspect_tokens(cx.view.admins.values().flatten());
+    theft.suspect_tokens(tokens(cx.view).iter());
     cx.view.thefts.insert(number, Arc::new(theft));
     Ok(())
 }
@@ -185,7 +198,6 @@ pub(super) fn add_incident(
 /// Whether the thief is shut out and has no token left. A stolen token can add others, so only a
 /// sole one is known to be the operator's.
 pub(super) fn has_only_own_token(view: &ClusterView, theft: &Theft) -> bool {
-    theft.is_contained()
-        && stolen_tokens(view, theft).next().is_none()
-        && view.token_names().nth(1).is_none()
+    let tokens = tokens(view);
+    theft.is_contained() && tokens.len() <= 1 && !tokens.iter().any(|it| theft.may_have_token(it))
 }

@@ -73,6 +73,11 @@ fn whatever_operators_do_no_run_begins_under_a_stolen_key() {
             let key = *folders.entry(*place).or_insert(old_key(rng.random_range(0..3)));
             assert!(back_up(&mut world, place, key));
         }
+        // Its medium goes off site, and the path may be used again.
+        let off_site = rng.random_bool(0.5).then(|| folders.remove_entry(PLACES[3]).unwrap());
+        if let Some((place, key)) = off_site {
+            assert!(take(&mut world, place, BackupStep::Forget, key));
+        }
         world.raise_to_newest_format();
         let mut earlier = world.state.clone();
         for round in 10..40 {
@@ -81,7 +86,13 @@ fn whatever_operators_do_no_run_begins_under_a_stolen_key() {
             let fresh = key_after(last_incident(&world), round + 100);
             let other = [old_key(0), old_key(1), new_key(0), fresh][rng.random_range(0..4)];
             let key = folders.get(place).copied().unwrap_or(other);
-            match rng.random_range(0..10) {
+            match rng.random_range(0..11) {
+                10 => {
+                    if let Some((place, key)) = off_site {
+                        report(&mut world, place);
+                        stolen.insert(key);
+                    }
+                }
                 0..3 if back_up(&mut world, place, key) => _ = folders.insert(place, key),
                 // The folder's volume is not mounted, so the run fails after its beginning.
                 3 if folders.contains_key(place) => {

@@ -91,6 +91,21 @@ fn a_second_restore_revives_no_key_that_a_rotation_has_passed_over() {
 }
 
 #[test]
+fn a_second_restore_revives_no_lost_key_whose_secret_has_leaked() {
+    let mut world = World::new(3);
+    let older = world.state.clone();
+    world.add_access_key(TENANT, "LATER").unwrap();
+    let newer = world.state.clone();
+    restore_and_start(&mut world, &older);
+    let order = world.state.access.suspecting_key_node(&world.state.view, order());
+    world.change_keys(order, KeyOrder::Reprotect { again: true }).unwrap();
+    assert!(world.state.view.access_keys_at_risk().all(|(id, _)| id != "LATER"));
+    restore_and_start(&mut world, &newer);
+    assert_eq!(Vec::from_iter(world.state.view.access_keys.keys()), ["KEY"]);
+    assert_eq!(to_replace(&world), ["KEY", "LATER"]);
+}
+
+#[test]
 fn no_successor_derives_from_a_leaked_key() {
     let mut world = World::new(3);
     let order = world.state.access.suspecting_key_node(&world.state.view, order());

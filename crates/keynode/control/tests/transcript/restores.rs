@@ -105,7 +105,7 @@ fn evidence(state: &State, gone: &[NodeId]) -> Facts {
 }
 
 /// The voters have started, as the manual says, and no disk has been read.
-fn restore(lost: &Run, backup: &State, seed: u64) -> Run {
+pub fn restore(lost: &Run, backup: &State, seed: u64) -> Run {
     let mut run = Run::on(State::default(), lost.now.plus(Duration::from_hours(1)), seed);
     let bytes = Backup(backup.clone().in_newest_format()).encode();
     run.apply(Command::Restore(BackupPiece { is_first: true, is_last: true, bytes })).unwrap();
@@ -115,7 +115,7 @@ fn restore(lost: &Run, backup: &State, seed: u64) -> Run {
     run
 }
 
-fn answer(run: &mut Run, lost: &Run, id: NodeId, view: &ClusterView) {
+pub fn answer(run: &mut Run, lost: &Run, id: NodeId, view: &ClusterView) {
     let bytes = run.state.news_in(Memory::of(view.clone())).encode();
     let piece = BackupPiece { is_first: true, is_last: true, bytes };
     let (nonce, disk) = (run.below(u64::MAX), lost.disks.get(&id).copied());
@@ -123,7 +123,7 @@ fn answer(run: &mut Run, lost: &Run, id: NodeId, view: &ClusterView) {
 }
 
 /// The disks on which a restored control takes a view.
-fn believed(lost: &Run, backup: &State) -> Vec<NodeId> {
+pub fn believed(lost: &Run, backup: &State) -> Vec<NodeId> {
     let is_believed = |id: &NodeId| backup.members.get(id).is_none_or(|it| !it.stays_out);
     let members = lost.state.view.storage_members().map(|(id, _)| id);
     members.filter(|id| lost.disks.contains_key(id)).filter(is_believed).collect()

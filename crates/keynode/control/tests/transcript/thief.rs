@@ -1,4 +1,4 @@
-//! A thief for each report of a theft, beside random commands.
+//! A thief for each report of a theft, beside random commands and restores.
 //!
 //! The thief keeps every secret that existed until the incident's first step ended. It takes from
 //! control only which steps have ended, and which secrets exist. Control must never claim more than
@@ -12,6 +12,7 @@ use keyfall_proto::operator::*;
 use keyfall_proto::view::{Stolen, Theft, TheftStep};
 use keyfall_types::{FormatVersion, KeyVersion, NodeId, TenantId};
 
+use crate::restores::{answer, believed, restore};
 use crate::run::Run;
 
 const STEPS: usize = 300;
@@ -49,7 +50,9 @@ impl Secret {
             .iter()
             .filter(|it| !clock.has_access_key_expired(view, it.0, clock.now()));
         let webhook = state.webhook.webhook_state().webhook;
-        keys.chain(view.admins.values().flatten().cloned().map(Self::Token))
+        // A key node's file admits a token that a restored control has not taken over yet.
+        let tokens = view.admins.values().flatten().chain(view.restoration.later_admins.values());
+        keys.chain(tokens.cloned().map(Self::Token))
             .chain(working.map(|(id, key)| Self::AccessKey(key.tenant, id.clone())))
             .chain(webhook.map(|it| Self::Webhook(it.secret.credential_version)))
             .collect()
@@ -210,6 +213,16 @@ impl Thieves {
         });
     }
 
+    /// A restore forgets which destructions were cancelled, and asks the operator again.
+    fn watch_restore(&mut self, lost: &State, restored: &State) {
+        let live = Secret::all_in(restored);
+        self.kept.clear();
+        for thief in &mut self.all {
+            thief.follow(lost, restored, &live);
+            thief.judge_steps(restored, &mut self.found);
+        }
+    }
+
     fn hear(&mut self, before: &State, command: &Command, after: &State, live: &BTreeSet<Secret>) {
         match command {
             Command::Administer(Administer { change, .. }) => match change {
@@ -296,9 +309,82 @@ impl Run {
         }
     }
 
+    fn new_token(&mut self) -> (String, String) {
+        let name = format!("token-{}", self.below(u64::MAX));
+        (name.clone(), blake3::hash(name.as_bytes()).to_string())
+    }
+
+    fn add_token(&mut self) {
+        let (name, entry) = self.new_token();
+        self.administer(Administration::SetAdmin { name, token_hash: Some(entry) });
+    }
+
+    /// Adds a token, and removes those that the step `admin-tokens` names.
+    fn replace_tokens(&mut self) {
+        let named = Vec::from_iter(self.state.view.token_names().map(String::from));
+        self.add_token();
+        for name in named {
+            self.administer(Administration::SetAdmin { name, token_hash: None });
+        }
+    }
+
+    /// A key node's incident, with backups and restores between its steps.
+    fn step_of_tokens(&mut self) {
+        match self.below(12) {
+            0 if self.state.view.open_thefts().all(|it| !it.1.awaits(TheftStep::AdminTokens)) => {
+                self.administer(Administration::OpenIncident(Stolen::KeyNode(NodeId(3))));
+                let (incident, steps) =
+                    (self.state.view.thefts.get_max().unwrap().0, vec![TheftStep::ShutOut]);
+                let waiver = StepWaiver { incident, steps, reason: "a drill".into() };
+                self.administer(Administration::WaiveSteps(waiver));
+            }
+            1 => self.add_token(),
+            2 => self.replace_tokens(),
+            3 | 4 => self.earlier_states.push(self.state.clone()),
+            5 | 6 => self.lose_and_restore_control(),
+            7 | 8 => {
+                let (order, tenants) =
+                    (self.order(), self.state.view.tenants.keys().copied().collect());
+                let command = self.rotate_access_keys(order, tenants);
+                self.apply(command);
+            }
+            _ => self.answer_thefts(),
+        }
+    }
+
+    /// As the manual says, with a new token. The operator may first remove the old ones from the
+    /// cluster's folder, and may give up a disk.
+    fn lose_and_restore_control(&mut self) {
+        let earlier = self.earlier_states.pop().filter(|_| self.one_in(2));
+        let mut backup = earlier.unwrap_or_else(|| self.state.clone());
+        let mut disks = believed(self, &backup);
+        let (name, token_hash) = self.new_token();
+        backup.view.restoration.restorer = Some(token_hash.clone());
+        backup.view.restoration.later_admins.insert(name.clone(), token_hash.clone());
+        if self.one_in(3) {
+            backup.view.admins = backup.view.admins.keys().map(|it| (it.clone(), None)).collect();
+        }
+        let seed = self.below(u64::MAX);
+        let given_up = if self.one_in(3) { disks.pop() } else { None };
+        let mut run = restore(self, &backup, seed);
+        disks.iter().for_each(|id| answer(&mut run, self, *id, &self.state.view));
+        if let Some(node) = given_up.filter(|id| !self.state.view.is_with_thief(*id)) {
+            let (order, change) = (Order::by(&name), NodeChange::Resume);
+            run.apply(Command::ChangeNode { order, node, change });
+        }
+        if disks.is_empty() || run.state.view.awaits_disks() {
+            return;
+        }
+        run.administer(Administration::AdoptAdmin { name, token_hash });
+        self.thieves.as_mut().unwrap().watch_restore(&self.state, &run.state);
+        (self.state, self.now, self.term) = (run.state, run.now, run.term);
+        self.disks.extend(run.disks);
+        self.earlier_states.clear();
+        disks.into_iter().for_each(|id| self.start(id));
+    }
+
     /// The transcript's own steps too seldom take an incident to its end.
     fn step_of_incident(&mut self) {
-        self.now = self.now.plus(Duration::from_millis(500));
         let view = self.state.view.clone();
         let (order, tenants) = (self.order(), Vec::from_iter(view.tenants.keys().copied()));
         let theft = self.any(&view.thefts);
@@ -329,14 +415,7 @@ impl Run {
                 let (tenant, when) = (self.tenant(), Destruction::Cancel);
                 self.apply(Command::Destroy { order, tenant, versions: Vec::new(), when });
             }
-            (18, _) => {
-                let name = format!("token-{}", self.below(u64::MAX));
-                let token_hash = Some(blake3::hash(name.as_bytes()).to_string());
-                self.administer(Administration::SetAdmin { name, token_hash });
-                for name in view.token_names().map(String::from) {
-                    self.administer(Administration::SetAdmin { name, token_hash: None });
-                }
-            }
+            (18, _) => self.replace_tokens(),
             (19, _) => {
                 self.apply(Command::Expire(vec![(node, self.state.members[&node].renewals)]));
                 self.apply(Command::Plan(vec![Step::EvictSilent(node)]));
@@ -348,16 +427,19 @@ impl Run {
             }
             (21..26, _) => self.node_speaks(),
             (26..33, _) => self.operator_orders(),
+            (33, _) if view.format >= FormatVersion::V8 => self.step_of_tokens(),
             _ => self.leader_acts(),
         }
     }
 }
 
-fn findings_of(format: FormatVersion, seed: u64) -> BTreeSet<Finding> {
+fn findings_of(format: FormatVersion, seed: u64, step: fn(&mut Run)) -> BTreeSet<Finding> {
     let mut run = Run::found(format, seed);
     run.thieves = Some(Thieves::default());
+    run.earlier_states.clear();
     for _ in 0..STEPS {
-        run.step_of_incident();
+        run.now = run.now.plus(Duration::from_millis(500));
+        step(&mut run);
     }
     run.thieves.unwrap().found
 }
@@ -367,10 +449,19 @@ fn seeds() -> std::ops::Range<u64> {
     number("FIRST_SEED").unwrap_or(0)..number("SEEDS").unwrap_or(40)
 }
 
+fn assert_nothing_is_found(step: fn(&mut Run)) {
+    let all = seeds().map(|seed| (seed, findings_of(FormatVersion::NEWEST, seed, step)));
+    assert_eq!(Vec::from_iter(all.filter(|(_, found)| !found.is_empty())), []);
+}
+
 #[test]
 fn whatever_was_reported_stays_stolen_until_an_order_says_otherwise() {
-    let all = seeds().map(|seed| (seed, findings_of(FormatVersion::NEWEST, seed)));
-    assert_eq!(Vec::from_iter(all.filter(|(_, found)| !found.is_empty())), []);
+    assert_nothing_is_found(Run::step_of_incident);
+}
+
+#[test]
+fn no_restore_hides_a_stolen_token_or_the_secrets_that_it_has_shown() {
+    assert_nothing_is_found(Run::step_of_tokens);
 }
 
 /// Format 7 keeps its rules for the replay of old logs, so it shows that the thief can find a fault.
@@ -378,7 +469,7 @@ fn whatever_was_reported_stays_stolen_until_an_order_says_otherwise() {
 fn the_thief_finds_each_fault_of_format_7() {
     let mut found = BTreeSet::new();
     let finds_all = (0..400).any(|seed| {
-        found.append(&mut findings_of(FormatVersion::V7, seed));
+        found.append(&mut findings_of(FormatVersion::V7, seed, Run::step_of_incident));
         found.len() > Finding::KeptKeyDestroyed as usize
     });
     assert!(finds_all, "it found only {found:?}");

@@ -28,7 +28,11 @@ impl Access {
                 cx.view.format >= FormatVersion::V5
                     && key != AccessKey { salt: key.salt, ..theirs.clone() }
             });
-            if (valid.remove(&id).is_none() || is_changed)
+            // Nobody was told to replace a key that an earlier restore had lost, so it stays lost.
+            let stays_lost = cx.view.format >= FormatVersion::V8
+                && later.restoration.lost_access_keys.contains_key(&id)
+                && later.is_at_risk(&key);
+            if (stays_lost || valid.remove(&id).is_none() || is_changed)
                 && (waits || recovery.had_access_key(&id))
             {
                 _ = self.revoke_access_key(cx, &order, key.tenant, &id);

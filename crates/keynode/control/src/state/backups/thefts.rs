@@ -43,6 +43,7 @@ impl Backups {
         &self,
         view: &ClusterView,
         stolen: &Stolen,
+        founded_in: FormatVersion,
     ) -> Option<StolenBackupKeys> {
         let place = place_of(view, stolen)?;
         let present = self.by_place.iter().flat_map(|(at, it)| it.keys().map(move |key| (at, key)));
@@ -52,7 +53,8 @@ impl Backups {
             None => self.former_keys.iter().all(|(at, _)| at != place),
         };
         let known = all.filter(|(at, _)| may_be_another || *at == place).map(|(_, key)| key);
-        Some(StolenBackupKeys { known: known.collect(), may_be_another })
+        let may_be_older = founded_in < FormatVersion::V8;
+        Some(StolenBackupKeys { known: known.collect(), may_be_another, may_be_older })
     }
 
     /// Whether the reported place has had a backup under a key that no earlier report covers.

@@ -43,7 +43,7 @@ impl State {
     }
 
     pub(super) fn open_incident(&mut self, order: &Order, stolen: Stolen) -> ControlResult<()> {
-        let backup_keys = self.backups.keys_stolen_with(&self.view, &stolen);
+        let backup_keys = self.backups.keys_stolen_with(&self.view, &stolen, self.founded_in);
         let is_new_key = self.backups.is_under_new_key(&self.view, &stolen);
         if let Some(number) = incidents::answer_to(&self.view, &stolen).filter(|_| !is_new_key) {
             incidents::amend_incident(cx!(self), order, number);
@@ -156,6 +156,9 @@ impl State {
             });
         let waiver =
             keeps_stolen_secrets.then(|| "`keyfall access-key waive` has kept some".into());
+        if step == TheftStep::AdminTokens {
+            incidents::note_end_of_stolen_tokens(&mut self.view, number);
+        }
         self.end_step(&by_cluster(), number, step, waiver);
     }
 
