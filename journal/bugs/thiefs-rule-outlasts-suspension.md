@@ -10,6 +10,6 @@ A model-run test of the runbook found it.
 
 **Not chosen.** To pause a key's rules when it is revoked, since most revocations answer no theft. To remove one bucket's rules by an admin's order, since bucket names stay out of control, and the operator seldom knows which rules are the tenant's own.
 
-**Cost.** A pause holds all of the tenant's rules, and `status` warns of it. The revocation's command searches the audit for up to 2 s after the key has ended. It does not see archived entries.
+**Cost.** A pause holds all of the tenant's rules, and `status` warns of it. The revocation's command searches the audit for up to 2 s after the key has ended. It does not see archived entries, and [says so](revocation-overlooks-lifecycle-rules.md).
 
 **Test.** `test_a_thiefs_rule_is_named_and_can_be_stopped_before_the_tenant_resumes`.

@@ -187,6 +187,17 @@ def revocation_of(key: Tenant) -> str:
     return subprocess.run(command, capture_output=True, text=True, check=True).stderr
 
 
+def test_a_revocation_names_a_rule_behind_a_page_of_later_changes(
+    tenant: Tenant, s3: S3Client
+) -> None:
+    stolen = tenant.with_new_key()
+    client = stolen.client()
+    put_rules(client, DAILY)
+    for _ in range(500):
+        put_rules(client, DAILY | {"Status": "Disabled"})
+    eventually(lambda: "LIFECYCLE RULES" in revocation_of(stolen))
+
+
 def test_a_thiefs_rule_is_named_and_can_be_stopped_before_the_tenant_resumes(
     tenant: Tenant, s3: S3Client
 ) -> None:

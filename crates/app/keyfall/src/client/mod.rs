@@ -254,6 +254,7 @@ impl Api {
             .uri(format!("/v1{path}"))
             .header(header::AUTHORIZATION, &self.authorization)
             .header(header::CONTENT_TYPE, "application/json")
+            .header(header::USER_AGENT, concat!("keyfall/", env!("CARGO_PKG_VERSION")))
             .header(header::DATE, httpdate::fmt_http_date(std::time::SystemTime::now()))
             .header(IDEMPOTENCY_HEADER, rand::random::<u64>())
             .body(body)?;

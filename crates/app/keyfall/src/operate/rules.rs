@@ -29,18 +29,30 @@ pub async fn pause(tenants: &TenantsArg, pauses: bool, session: &Session) -> Res
     api.check_lasting()
 }
 
-/// The audit's words for each bucket in which this key has enabled rules. The audit tells buckets
-/// only by their dates, so a later change may have been another bucket's, and does not count.
-async fn set_by(api: &Api, tenant: &str, access_key: &str) -> Result<Vec<String>> {
+/// Adds the audit's words for each bucket in which this key has enabled rules, and returns whether the
+/// key nodes have the whole audit. The audit tells buckets only by their dates, so a later change may
+/// have been another bucket's, and does not count.
+async fn find_set_by(
+    api: &Api,
+    tenant: &str,
+    access_key: &str,
+    found: &mut String,
+) -> Result<bool> {
     let text = escaped(&format!("set-lifecycle {access_key}"));
     let search = format!("/audit/newest?orders=true&tenant={}&text={text}", escaped(tenant));
-    let mut entries = api.get::<AuditEntries>(&search).await?.entries;
-    let mut buckets = BTreeSet::new();
-    entries.retain(|it| {
-        !it.detail.ends_with("enabled rules: 0")
-            && buckets.insert(it.detail.split([',', ';']).next().map(String::from))
-    });
-    Ok(entries.iter().map(|it| format!("\n  {}: {}", it.time, output::plain(&it.detail))).collect())
+    let (mut buckets, mut cursor) = (BTreeSet::new(), String::new());
+    loop {
+        let page: AuditEntries = api.get(&format!("{search}&cursor={}", escaped(&cursor))).await?;
+        for it in page.entries.iter().filter(|it| !it.detail.ends_with("enabled rules: 0")) {
+            if buckets.insert(it.detail.split([',', ';']).next().map(String::from)) {
+                *found += &format!("\n  {}: {}", it.time, output::plain(&it.detail));
+            }
+        }
+        match page.next {
+            Some(next) => cursor = next,
+            None => return Ok(!page.was_restored && !page.has_archives),
+        }
+    }
 }
 
 /// For the end of a revocation. It leaves the exit code alone.
@@ -51,14 +63,24 @@ pub async fn warn_of_those_set_by(api: &Api, tenant: &str, access_key: &str) {
          {}` names the buckets.",
         quoted(access_key)
     );
-    match timeout(SEARCH_PATIENCE, set_by(api, tenant, access_key)).await {
-        Ok(Ok(changes)) if changes.is_empty() => {}
-        Ok(Ok(changes)) => eprintln!(
-            "This key has set LIFECYCLE RULES, which go on deleting unless they were changed since:{}\n{next}",
-            changes.concat()
-        ),
-        _ => eprintln!(
-            "The audit did not say whether this key has set lifecycle rules, which would go on deleting. {next}"
-        ),
+    let mut found = String::new();
+    let search = timeout(SEARCH_PATIENCE, find_set_by(api, tenant, access_key, &mut found)).await;
+    let doubt = match search {
+        Ok(Ok(true)) => None,
+        Ok(Ok(false)) => {
+            Some("Entries that were archived, or lost in a restore, were not searched.")
+        }
+        _ => Some("The search of the audit did not end."),
+    };
+    if !found.is_empty() {
+        eprintln!(
+            "This key has set LIFECYCLE RULES, which go on deleting unless they were changed since:{found}"
+        );
+    }
+    if let Some(doubt) = doubt {
+        eprintln!("{doubt} So this key may have set lifecycle rules that are not named here.");
+    }
+    if !found.is_empty() || doubt.is_some() {
+        eprintln!("{next}");
     }
 }

@@ -345,7 +345,12 @@ impl ClusterDir {
         Ok(!existing([self.s3_authority_path(), self.path.join("s3-ca.pem")])?.is_empty())
     }
 
-    fn s3_authority(&self) -> Result<Authority> {
+    /// Whether the old CA is still trusted beside `newest`.
+    pub(super) fn is_replacing_ca(&self, newest: &Authority) -> Result<bool> {
+        Ok(Trust::load(&self.trust_path())?.to_pem() != newest.trust().to_pem())
+    }
+
+    pub(super) fn s3_authority(&self) -> Result<Authority> {
         let path = existing([self.s3_authority_path()])?.pop().with_context(|| {
             format!(
                 "{} is missing, and storage nodes' S3 certificates come from it; bring it back, or if it \
@@ -366,6 +371,7 @@ impl ClusterDir {
         if !node.is_storage() || !self.has_s3_authority()? {
             return Ok(None);
         }
+        self.refuse_to_vouch_for_stolen(authority)?;
         Ok(Some(self.s3_authority()?.issue_for_s3(&self.hosts_of(node), authority)?.to_string()))
     }
 

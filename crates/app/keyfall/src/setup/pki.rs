@@ -68,7 +68,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let (cluster, done) = match command {
         Command::Status(at) => return status(&ClusterDir::open(&at.dir)?, out).await,
         Command::Attest(args) => return attestation::run(&args, session).await,
-        Command::NewS3Ca(at) => return new_s3_ca(&at, session).await,
+        Command::NewS3Ca(at) => return new_s3_ca(&at, out),
         Command::NewCa(at) => {
             (new_ca(&at)?, "Made a new CA. Once every node has it: keyfall pki renew")
         }
@@ -135,16 +135,14 @@ fn new_ca(at: &DirArg) -> Result<ClusterDir> {
     refresh_all(cluster, None)
 }
 
-async fn new_s3_ca(at: &DirArg, session: &Session) -> Result<()> {
+fn new_s3_ca(at: &DirArg, out: Output) -> Result<()> {
     let cluster = ClusterDir::open_to_change(&at.dir)?;
     ensure!(
         cluster.has_s3_authority()?,
         "this cluster has no CA for S3, so replacing the nodes' CA replaces its S3 certificates too"
     );
-    let incidents = list_incidents(&cluster, session).await;
     cluster.make_s3_authority()?;
-    cluster.note_new_s3_ca(&incidents)?;
-    session.out.report(&serde_json::json!({ "ca": cluster.path().join("s3-ca.pem") }), || {
+    out.report(&serde_json::json!({ "ca": cluster.path().join("s3-ca.pem") }), || {
         "Made a new s3-ca.pem. Have S3 clients trust it beside the old one, and then run `keyfall pki \
          renew`. Once every node has its files, have them drop the old one. After a leak, first run \
          `keyfall pki new-ca` unless you have just done so, since ca.pem vouches for the old one."
@@ -155,12 +153,12 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     let cluster = ClusterDir::open_to_change(&step.at.dir)?;
     let authority = cluster.newest_authority()?;
     let voters = count_voters(&cluster, session).await;
-    let incidents =
-        if voters.is_ok() { list_incidents(&cluster, session).await } else { Vec::new() };
-    cluster.note_stolen_nodes(&incidents)?;
-    let replacing = Trust::load(&cluster.trust_path())?.to_pem() != authority.trust().to_pem();
-    if replacing {
-        cluster.refuse_stolen_s3_certificate(&incidents)?;
+    if voters.is_ok() {
+        cluster.note_stolen_nodes(&list_incidents(&cluster, session).await?)?;
+    }
+    if cluster.is_replacing_ca(&authority)? {
+        // Before any node's files change.
+        cluster.refuse_to_vouch_for_stolen(&authority)?;
         require(
             &cluster,
             step,
@@ -183,10 +181,14 @@ async fn renew(step: &Step, session: &Session) -> Result<ClusterDir> {
     refresh_all(cluster, Some(&authority))
 }
 
-/// Empty if control does not answer. The folder's own list of stolen nodes must then do.
-async fn list_incidents(cluster: &ClusterDir, session: &Session) -> Vec<IncidentReport> {
-    let Ok((api, _)) = cluster.api(session).await else { return Vec::new() };
-    incident::list(&api).await.unwrap_or_default()
+/// Empty if control does not answer. The folder's own list of stolen nodes must then do. But an
+/// answer that this release cannot read may tell of a theft.
+async fn list_incidents(cluster: &ClusterDir, session: &Session) -> Result<Vec<IncidentReport>> {
+    let Ok((api, _)) = cluster.api(session).await else { return Ok(Vec::new()) };
+    match incident::list(&api).await {
+        Err(error) if !error.is::<serde_json::Error>() => Ok(Vec::new()),
+        answer => answer,
+    }
 }
 
 async fn list_nodes(cluster: &ClusterDir, session: &Session) -> Result<Vec<NodeInfo>> {
@@ -211,7 +213,7 @@ async fn drop_old_ca(step: &Step, session: &Session) -> Result<ClusterDir> {
             "run `keyfall pki renew` first"
         );
     }
-    if Trust::load(&cluster.trust_path())?.to_pem() == authority.trust().to_pem() {
+    if !cluster.is_replacing_ca(&authority)? {
         // The operator repeats the step if control has missed it, or a node still trusts the old CA.
         if cluster.path().join(DROP_UNRECORDED).try_exists()?
             || survey(&cluster).await?.iter().any(|node| node.up && !node.trust_is_current)

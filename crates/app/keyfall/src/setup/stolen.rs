@@ -6,24 +6,31 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use keyfall_node::read_toml;
+use keyfall_net::pki::Authority;
+use keyfall_node::{S3_FILE, read_toml};
 use keyfall_proto::operator::{IncidentReport, StepState};
 use keyfall_proto::view::TheftStep;
-use keyfall_types::{NodeId, Timestamp};
+use keyfall_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::bundle::write_toml;
+use super::bundle::{IDENTITY_DIR, write_toml};
 use super::{ClusterDir, NodeEntry};
 use crate::exit;
 
 const FILE: &str = "stolen.toml";
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Stolen {
     nodes: BTreeSet<NodeId>,
-    /// When the newest incident was opened that control knew of as the CA for S3 was last replaced.
+    /// Those whose step `s3-ca` is not waived. The file of 0.4.0 does not say, so all of `nodes` count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    s3_ca_answers: Option<Timestamp>,
+    s3_certificates: Option<BTreeSet<NodeId>>,
+}
+
+impl Stolen {
+    fn s3_certificates(&self) -> &BTreeSet<NodeId> {
+        self.s3_certificates.as_ref().unwrap_or(&self.nodes)
+    }
 }
 
 impl ClusterDir {
@@ -44,41 +51,45 @@ impl ClusterDir {
             let mut nodes = self.inventory.nodes.iter().filter(|node| node.id == **id);
             nodes.any(|node| incidents.iter().any(|it| it.name == node.name))
         };
-        let unnamed = known.nodes.iter().filter(|id| !is_named(id)).copied();
-        let nodes = unnamed.chain(incidents.iter().filter_map(|it| it.missing_node)).collect();
-        let stolen = Stolen { nodes, s3_ca_answers: known.s3_ca_answers };
-        if stolen == known { Ok(()) } else { write_toml(&self.path().join(FILE), &stolen) }
-    }
-
-    /// Call this once the CA for S3 is replaced.
-    pub(super) fn note_new_s3_ca(&self, incidents: &[IncidentReport]) -> Result<()> {
-        let Some(newest) = incidents.iter().map(|it| it.opened_at).max() else { return Ok(()) };
-        self.note_stolen_nodes(incidents)?;
-        write_toml(
-            &self.path().join(FILE),
-            &Stolen { s3_ca_answers: Some(newest), ..self.stolen()? },
-        )
-    }
-
-    /// A renewal has the new CA vouch for the CA for S3, in public, so that cannot be taken back.
-    pub(super) fn refuse_stolen_s3_certificate(&self, incidents: &[IncidentReport]) -> Result<()> {
-        let answered = self.stolen()?.s3_ca_answers;
-        let is_unanswered = |it: &&IncidentReport| {
-            Some(it.opened_at) > answered
-                && it
-                    .steps
-                    .iter()
-                    .any(|it| it.name == TheftStep::S3Ca && it.state != StepState::Waived)
+        let unnamed =
+            |ids: &BTreeSet<_>| Vec::from_iter(ids.iter().filter(|id| !is_named(id)).copied());
+        let missing = incidents.iter().filter_map(|it| it.missing_node);
+        let unwaived = incidents.iter().filter(|it| {
+            it.steps.iter().any(|it| it.name == TheftStep::S3Ca && it.state != StepState::Waived)
+        });
+        let unwaived = unwaived
+            .filter_map(|it| it.missing_node.or_else(|| Some(self.inventory.find(&it.name)?.id)));
+        let stolen = Stolen {
+            nodes: missing.chain(unnamed(&known.nodes)).collect(),
+            s3_certificates: Some(unwaived.chain(unnamed(known.s3_certificates())).collect()),
         };
-        match incidents.iter().find(is_unanswered) {
-            Some(IncidentReport { number, name, .. }) if self.has_s3_authority()? => {
-                Err(exit::not_safe_yet(format!(
-                    "the new CA would vouch for the stolen S3 certificate of {name}; first run `keyfall \
-                     pki new-s3-ca`, or waive the step s3-ca of incident {number}"
-                )))
-            }
-            _ => Ok(()),
+        if stolen.nodes == known.nodes && stolen.s3_certificates() == known.s3_certificates() {
+            return Ok(());
         }
+        write_toml(&self.path().join(FILE), &stolen)
+    }
+
+    /// With each S3 certificate, the nodes' CA vouches for the CA for S3. It does so in public, so that
+    /// cannot be taken back. The folder keeps a stolen node's last files, which show who issued them.
+    pub(super) fn refuse_to_vouch_for_stolen(&self, authority: &Authority) -> Result<()> {
+        if !self.has_s3_authority()? || !self.is_replacing_ca(authority)? {
+            return Ok(());
+        }
+        let stolen = self.stolen()?;
+        let nodes = self.inventory.nodes.iter();
+        for node in nodes.filter(|node| stolen.s3_certificates().contains(&node.id)) {
+            let chain = self.node_dir(&node.name).join(IDENTITY_DIR).join(S3_FILE);
+            if chain.try_exists()?
+                && self.s3_authority()?.has_issued_for_s3(&keyfall_disk::read_text(&chain)?)?
+            {
+                return Err(exit::not_safe_yet(format!(
+                    "the new CA would vouch for the stolen S3 certificate of {}; first run `keyfall \
+                     pki new-s3-ca`, or waive its incident's step s3-ca and run `keyfall pki renew`",
+                    node.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn refuse_stolen(&self, node: &NodeEntry) -> Result<()> {

@@ -122,6 +122,14 @@ impl Authority {
         Identity::from_pem(&pem, self.trust.clone())
     }
 
+    /// Whether this CA for S3 issued a chain from [`Self::issue_for_s3`].
+    pub fn has_issued_for_s3(&self, chain: &str) -> Result<bool, PkiError> {
+        let leaf = files::certificate(chain)?;
+        let (_, leaf) = x509_parser::parse_x509_certificate(&leaf).map_err(invalid)?;
+        let name = name_for_s3(self.issuer.key());
+        Ok(leaf.issuer().iter_common_name().any(|it| it.as_str().is_ok_and(|it| it == name)))
+    }
+
     /// From a CA for S3: a chain and its private key, which is no node's identity.
     ///
     /// The chain also has this CA as signed by `nodes`, so a client may trust either of the two.

@@ -319,6 +319,9 @@ pub struct AuditEntries {
     /// Control has gone back to an earlier state, so the audit may have lost entries.
     #[serde(default)]
     pub was_restored: bool,
+    /// Some entries have been moved to an archive, so the key nodes no longer list them.
+    #[serde(default)]
+    pub has_archives: bool,
     /// The `cursor` of the next page, or `None` after the last.
     pub next: Option<String>,
 }

@@ -13,7 +13,8 @@ use keyfall_evidence::receipt::{self, Export, Receipt};
 use keyfall_net::Request;
 use keyfall_net::pki::Signature;
 use keyfall_proto::audit::{
-    AuditFilter, AuditReport, BadCursor, ListAudit, ListReadChunks, NewestAudit, VerifyAudit,
+    AuditFilter, AuditLine, AuditReport, BadCursor, ListAudit, ListReadChunks, NewestAudit,
+    VerifyAudit,
 };
 use keyfall_proto::operator::{
     Administer, Administration, AwaitRecorded, CertificateSummary, CertifiedHeads, GetCertificate,
@@ -174,7 +175,7 @@ pub async fn audit(caller: Caller, Query(page): Query<Page>) -> Answer<AuditEntr
     let (tenant, limit) = page.scope(&caller).await?;
     let page = caller.keys(ListAudit { tenant, cursor, limit }, LIST_TIMEOUT).await?;
     let next = page.next.map(|next| next.to_string());
-    Ok(Json(AuditEntries { entries: page.lines, was_restored: was_restored(&caller)?, next }))
+    audit_page(&caller, page.lines, next)
 }
 
 pub async fn chunks_read(
@@ -189,8 +190,15 @@ pub async fn chunks_read(
     Ok(Json(ReadIds { ids, has_gaps: false, next: page.next.map(|next| next.to_string()) }))
 }
 
-fn was_restored(caller: &Caller) -> Result<bool, ApiError> {
-    Ok(caller.member()?.era().0 > 0)
+fn audit_page(
+    caller: &Caller,
+    entries: Vec<AuditLine>,
+    next: Option<String>,
+) -> Answer<AuditEntries> {
+    let member = caller.member()?;
+    let (was_restored, has_archives) =
+        (member.era().0 > 0, !member.view().archived_chains.is_empty());
+    Ok(Json(AuditEntries { entries, was_restored, has_archives, next }))
 }
 
 pub async fn newest_audit(caller: Caller, Query(search): Query<Search>) -> Answer<AuditEntries> {
@@ -202,11 +210,8 @@ pub async fn newest_audit(caller: Caller, Query(search): Query<Search>) -> Answe
         (limit.min(MAX_NEWEST_ENTRIES), AuditFilter { orders_only: orders, text, before });
     let entries = caller.keys(NewestAudit { tenant, limit, filter }, LIST_TIMEOUT).await?;
     let last = entries.last().filter(|_| entries.len() >= limit as usize);
-    Ok(Json(AuditEntries {
-        next: last.map(|last| serde_json::json!(last.rank()).to_string()),
-        entries,
-        was_restored: was_restored(&caller)?,
-    }))
+    let next = last.map(|last| serde_json::json!(last.rank()).to_string());
+    audit_page(&caller, entries, next)
 }
 
 impl Page {
