@@ -53,4 +53,4 @@ The third would need a mark in the stored view and a record of each rejoining, w
 
 **Other nodes refuse a stolen member too.** One of three storage nodes cannot be evicted, and its identity could still read and drop the others' copies. Each node now treats a locked-out caller as an evicted one. The ranges send it no entries, and take neither its votes nor its entries. That follows from the view alone, so a waiver undoes it, which an eviction would not have allowed. `the_others_take_no_call_from_a_stolen_node_that_cannot_be_evicted` checks the calls.
 
-**Left.** The step `shut-out` still waits for the eviction, and with it a rotation of access keys. Ending the step at the lock-out would take away the waiver by which an operator gets at that node's last copies. `test_access_keys_are_rotated_beside_a_stolen_node_that_cannot_be_evicted` is expected to fail.
+**Access keys can be rotated beside it.** A rotation was refused until the eviction, though the node can ask for no new secret. The step `shut-out` still waits, since ending it at the lock-out would take away the waiver by which an operator gets at that node's last copies. So the successors count as stolen when it ends, and need a second rotation. `test_access_keys_are_rotated_beside_a_stolen_node_that_cannot_be_evicted` checks it.

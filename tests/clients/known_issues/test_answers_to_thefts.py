@@ -9,7 +9,7 @@ import pytest
 
 from .lab import VOTERS, Lab
 from .scenes import insist
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
@@ -102,7 +102,6 @@ def test_a_revocation_says_that_it_has_not_searched_the_archived_audit(lab: Lab)
     expect("lifecycle rules" in done.stderr.lower(), f"it says only {done.stderr!r}")
 
 
-@open_bug("evicted-nodes-keep-some-trust")
 def test_access_keys_are_rotated_beside_a_stolen_node_that_cannot_be_evicted(lab: Lab) -> None:
     lab.found()
     lab.bucket("acme")

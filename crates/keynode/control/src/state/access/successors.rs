@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::{Blocker, Order};
-use keyfall_proto::view::{ClusterView, Rights, Succession};
+use keyfall_proto::view::{ClusterView, Rights, Succession, Theft};
 use keyfall_types::{FormatVersion, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -213,7 +213,13 @@ pub(super) fn note_use_in_overlap(view: &mut ClusterView, id: &str, now: Timesta
 
 /// Refuses while a thief could work out the secret of a new access key.
 fn check_secrets_are_safe(view: &ClusterView) -> ControlResult<()> {
-    if let Some((number, _)) = view.open_thefts().find(|(_, it)| !it.is_contained()) {
+    // A storage node knows only the secrets that it has asked for, and can ask for no more.
+    let is_locked_out = |theft: &Theft| {
+        view.format >= FormatVersion::V8
+            && theft.stolen().node().is_some_and(|id| view.is_storage(id) && view.is_locked_out(id))
+    };
+    let mut thefts = view.open_thefts();
+    if let Some((number, _)) = thefts.find(|(_, it)| !it.is_contained() && !is_locked_out(it)) {
         let advice = format!(
             "The thief would get the new secrets too, until the first step of incident {number} \
                  is done. See `keyfall incident show {number}`."
