@@ -986,10 +986,11 @@ components:
             properties:
               entries: { type: array, items: { $ref: "#/components/schemas/AuditEntry" } }
               was_restored: { type: boolean, description: "Control has gone back to an earlier state, so the audit may have lost entries" }
+              has_archives: { type: boolean, description: "Some entries were moved to an archive, and are no longer listed" }
               next: { type: [string, "null"], description: Null after the last page }
 
   schemas:
-    IncidentStep: { enum: [shut-out, backup-key, tenant-keys, admin-tokens, s3-ca, ca, access-keys, webhook, sealing-keys, data-keys] }
+    IncidentStep: { description: "`data-keys` is listed only to a client that sends a `User-Agent`. Others find it in the first step's advice", enum: [shut-out, backup-key, tenant-keys, admin-tokens, s3-ca, ca, access-keys, webhook, sealing-keys, data-keys] }
     Incident:
       type: object
       properties:

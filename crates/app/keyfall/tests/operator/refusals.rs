@@ -1,7 +1,7 @@
 //! No client keeps an operator from the admin port, and the audit has each refused order.
 
 use crate::api::{Http, operations};
-use crate::common::Cluster;
+use crate::common::{Cluster, eventually};
 use crate::roles::add_token;
 use crate::{assert_says, audited};
 
@@ -69,6 +69,13 @@ fn every_route_puts_a_refused_order_into_the_audit() {
         cluster.try_run(&format!("incident open --storage-node storage-1 --reason {reason} --yes"));
     }
     assert!(audited(&cluster, "admin", "repeat-incident").contains("Second"));
+    // With one voter down, another cannot be evicted, and so would get the new secrets.
+    cluster.dev("stop key-3");
+    eventually("the end of its lease", || {
+        let nodes = cluster.json("node list");
+        nodes.as_array()?.iter().any(|it| it["name"] == "key-3" && it["up"] == false).then_some(())
+    });
+    assert_says(cluster.try_run("incident open --key-node key-2 --yes"), 3, &["NOT CONTAINED"]);
     assert_says(cluster.try_run("access-key rotate acme --overlap 1h"), 3, &[]);
     assert_says(cluster.try_run("audit list acme"), 0, &["/v1/access-keys/rotate: 409 Conflict, "]);
 }
