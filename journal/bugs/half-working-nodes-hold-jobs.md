@@ -14,7 +14,7 @@ My first version waited until the node was sick and leaving. It passed in the si
 
 The first plan was for control to refuse a lease to every node that is sick in this way. But nobody probes a node that is down, so it would never be found well again. Here the second node keeps its lease, and its recovery ends the first one's wait too. The cost is that the first one's gateway stops meanwhile, though its `/readyz` failed already.
 
-`a_job_ends_unaided_beside_two_members_of_a_group_that_take_no_calls` and `test_a_job_ends_beside_two_nodes_that_take_no_calls` show it. The latter had allowed 60 s, which is too little for a node to be marked, wait out `evict_after` twice, and have all its groups moved.
+`a_job_ends_unaided_beside_two_members_of_a_group_that_take_no_calls` and `test_a_job_ends_beside_two_nodes_that_take_no_calls` show it. The latter had allowed the jobs 60 s, and now allows 180. A node must be marked, wait out `evict_after` twice, and have its groups moved, and the whole test took 59 to 77 s on a busy machine.
 
 **What still waits.** A dead node's ranges [no longer wait](seeds-from-200000.md) for a successor that is cut off, unless they have only three voters.
 

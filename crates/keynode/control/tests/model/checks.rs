@@ -49,7 +49,17 @@ impl World<'_> {
         }
     }
 
+    /// A group may move back to a former member with a flipped bit that nobody has met.
+    fn note_returned_flips(&mut self) {
+        for (n, chunk) in self.chunks.iter_mut().enumerate() {
+            let is_rotten =
+                |id| self.nodes[&id].disk.copies.get(&n).is_some_and(|it| it.1 == Rotten);
+            chunk.flipped |= chunk.group_in(&self.state.view).witnesses().any(is_rotten);
+        }
+    }
+
     pub(super) fn check(&mut self) {
+        self.note_returned_flips();
         self.check_witnesses_have_no_destroyed_copy();
         let is_on_a_minority = |(n, chunk): (usize, &Chunk)| {
             let lacks = |id: &NodeId| {

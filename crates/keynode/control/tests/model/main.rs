@@ -393,6 +393,9 @@ fn run(seed: u64, code: Code, without: &str, verbose: bool) -> World<'_> {
         world.start(id);
         world.renew(id);
     }
+    if seed % 5 < 3 {
+        world.commit_chunks_at_rest();
+    }
     if seed % 4 == 3 {
         world.lose_a_node_in_a_job();
     }

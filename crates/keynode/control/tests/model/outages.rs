@@ -206,12 +206,14 @@ fn outlast_outages(code: Code, runs: u64) {
     let number = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let (first, runs) = (number("FIRST").unwrap_or(0), number("RUNS").unwrap_or(runs));
     let seeds = number("SEED").map_or(first..first + runs, |seed| seed..seed + 1);
-    let (mut broken, mut jobs_ended) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    let (mut broken, mut jobs_ended, mut with_data) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
     for seed in seeds.clone() {
         let mut world = run(seed, code, "", number("SEED").is_some());
         jobs_ended += usize::from(world.outlast_an_outage());
+        with_data += usize::from(world.seen.contains("committed"));
         world.broken.into_iter().for_each(|what| broken.entry(what).or_default().push(seed));
     }
     assert!(broken.is_empty(), "{broken:?}");
+    assert!(with_data * 3 > seeds.clone().count(), "only {with_data} runs had a chunk");
     assert!(jobs_ended * 3 > seeds.count(), "only {jobs_ended} runs had a job that ended");
 }

@@ -22,6 +22,21 @@ impl World<'_> {
         BTreeSet::from_iter(good.map(|node| self.shard(node, chunk))).len() >= self.code.needed()
     }
 
+    /// Among random faults few writes get enough acknowledgements, and under 4+2 hardly any.
+    pub(super) fn commit_chunks_at_rest(&mut self) {
+        for _ in 0..10 {
+            for id in Vec::from_iter(self.nodes.keys().copied()) {
+                self.renew(id);
+                self.follow(id);
+            }
+        }
+        for _ in 1..MOST_CHUNKS {
+            self.write();
+        }
+        (0..MOST_CHUNKS * self.code.seats()).for_each(|_| _ = self.send_copy());
+        (0..MOST_CHUNKS * 3).for_each(|_| _ = self.commit());
+    }
+
     /// The writes that count as acknowledged.
     pub(super) fn acks_needed(&self) -> usize {
         self.code.safe() - usize::from(self.flag("one-ack-fewer"))
@@ -68,7 +83,8 @@ const SHARDED: [Code; 2] = [Code::ThreePlusThree, Code::FourPlusTwo];
 fn no_order_of_events_breaks_a_proof_for_shards() {
     for code in SHARDED {
         let seen = search(code, 400);
-        let rare = ["back in another seat", "certified", "decoded", "disk lost", "evicted"];
+        let rare =
+            ["back in another seat", "certified", "committed", "decoded", "disk lost", "evicted"];
         assert!(rare.iter().all(|event| seen.contains(event)), "{code} met only {seen:?}");
     }
 }

@@ -95,6 +95,7 @@ impl World<'_> {
         }
         note!(self, "commit chunk {n} in group {}", self.chunks[n].id);
         self.chunks[n].committed = true;
+        self.seen.insert("committed");
         Some(())
     }
 
