@@ -19,6 +19,6 @@ With 3,000 tenants the first `reprotect --all` passed the limit. Each later job 
 
 A sum would have made the dry run's rate eight times too high, and a job's last sample too large. So the record also keeps the fullest disk's work, and the sampler sums what it compares.
 
-**Left.** The fifth such job still drops the first. The warning lasts, since an export frees nothing.
+**Left.** The fifth such job dropped the first, until [format 8](routine-jobs-displace-leaks-certificate.md). The warning lasts, since an export frees nothing.
 
 **Test.** `certificates_are_kept_until_they_have_the_reports_of_two_million_nodes`, which was the expected failure.

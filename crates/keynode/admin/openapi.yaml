@@ -334,7 +334,7 @@ paths:
       summary: Drop the list of a leak whose job the tenant's deletion has ended. Irreversible
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
     get:
-      summary: The object versions that had a copy under a key that a job revoked. That is the newest job, unless `job` or `serial` names another. A routine job or a prune has no list, and gives 404
+      summary: The object versions that had a copy under a key that a job revoked. That is the newest job, unless `job` or `serial` names another. A routine job or a prune has a list only after the theft of a storage node, and otherwise gives 404
       responses:
         "200":
           description: A page, which may be empty. Ask again with `next` until that is null
@@ -516,7 +516,7 @@ paths:
       responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/rekey:
     post:
-      summary: Begin a routine job, which lists no exposure and yields to others. A tenant with an open job is left as it is
+      summary: Begin a routine job, which yields to others, and lists exposure only after the theft of a storage node. A tenant with an open job is left as it is
       parameters: [{ $ref: "#/components/parameters/IdempotencyKey" }]
       requestBody: { $ref: "#/components/requestBodies/Tenants" }
       responses: { "200": { $ref: "#/components/responses/KeyChanges" }, default: { $ref: "#/components/responses/Error" } }
@@ -1338,6 +1338,7 @@ components:
         disks_outstanding: { type: integer }
         disks_accounted_for: { type: integer, description: Those of them that have an addendum }
         routine: { type: boolean, description: No leak of these key versions was reported }
+        has_list: { type: boolean, description: Its job has an exposure list }
     ReadIds:
       type: object
       properties:

@@ -89,7 +89,6 @@ def test_a_backup_keeps_the_audit_that_one_admin_has_archived(lab: Lab) -> None:
     expect(not is_gone, "neither a voter nor a backup has the entries")
 
 
-@open_bug("routine-jobs-displace-leaks-certificate")
 def test_routine_jobs_displace_no_certificate_of_a_leak(lab: Lab) -> None:
     acme(lab)
     serial = lab.admin("reprotect", "acme", "--yes")["serial"]
@@ -109,14 +108,17 @@ def report_a_stolen_storage_node(lab: Lab) -> None:
     require(within(90, lambda: lab.member("storage-4")["state"] == "evicted", 1), "no eviction")
 
 
-@open_bug("routine-job-lists-no-theft")
 def test_a_routine_job_lists_what_a_stolen_storage_node_had(lab: Lab) -> None:
     report_a_stolen_storage_node(lab)
 
     lab.order("key", "rekey", "acme", "--yes")
 
     listing = lab.attempt("exposure", "acme", "--serial", "1", "--json")
-    expect(listing.stdout.strip(), listing.stderr, sign="routine" in listing.stderr)
+    expect(listing.returncode == 0 and len(listing.stdout.splitlines()) == 10, listing.stderr)
+    folder = lab.scratch / "evidence"
+    lab.order("evidence", "export", "acme", "--out", folder)
+    lab.order("evidence", "verify", folder, "--ca", lab.directory / "ca.pem")
+    assert len((folder / "acme/exposure-1.jsonl").read_text().splitlines()) == 10
 
 
 @open_bug("no-backup-has-billing")

@@ -102,6 +102,7 @@ interface CertificateSummary {
   destroyed_at: string;
   disks_outstanding: number;
   disks_accounted_for: number;
+  has_list: boolean;
   routine: boolean;
 }
 

@@ -292,7 +292,7 @@ export function showCertificates(all, save, saveExposure) {
       {},
       element("button", { onclick: onFirstClick(() => save(certificate, false)) }, "JSON"),
       element("button", { onclick: onFirstClick(() => save(certificate, true)) }, "Print"),
-      certificate.routine
+      certificate.routine && !certificate.has_list
         ? ""
         : element("button", { onclick: onFirstClick(() => saveExposure(certificate.serial)) }, "Exposure"),
     ),

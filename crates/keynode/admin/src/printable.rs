@@ -78,7 +78,10 @@ fn routine_note(c: &Certificate, addenda: &[Addendum]) -> String {
     let is_stolen_storage = |it: &Addendum| {
         it.disk.kind == NodeKind::Storage && matches!(it.outcome, DiskOutcome::Stolen(_))
     };
-    let caveat = if addenda.iter().any(is_stolen_storage) {
+    let caveat = if c.exposure_list.is_some() {
+        ", but a storage node was reported as stolen. It could fetch data keys, so objects that had \
+         a copy on it may be exposed. This job's exposure list includes them"
+    } else if addenda.iter().any(is_stolen_storage) {
         ", but a storage disk was reported as stolen. Its node could fetch data keys, so objects that \
          had a copy on it may be exposed. This job made no list of them"
     } else if c.disks_outstanding.iter().any(|it| it.kind == NodeKind::Storage) {

@@ -70,7 +70,11 @@ impl Reading {
         {
             if facts.summed.is_some() {
                 let gain = |(lowest, report): &(DiskId, DiskReport)| {
-                    let disks = state.view.disks_of(lowest.node()).filter_map(|disk| {
+                    let disks = match facts.sums_all_nodes() {
+                        true => Vec::from_iter(state.view.storage_members().map(|(id, _)| id)),
+                        false => Vec::from_iter(state.view.disks_of(lowest.node())),
+                    };
+                    let disks = disks.into_iter().filter_map(|disk| {
                         let done = earlier.done_by(disk, tenant, job);
                         (done.is_some() || !state.view.is_evicted(disk)).then_some(done)
                     });

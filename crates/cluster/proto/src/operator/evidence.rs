@@ -112,6 +112,9 @@ pub struct CertificateSummary {
     /// Nobody reported a leak of its versions.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub routine: bool,
+    /// Its job has an exposure list, as a routine one does after the theft of a storage node.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub has_list: bool,
 }
 
 /// The audit chains' heads that certificates name: the furthest for each chain.

@@ -60,7 +60,9 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
     let name = |node: &NodeId| state.members.name_in_certificate(&state.view, *node, serial);
     let reports = || facts.reports.iter().map(|(_, report)| report);
     let nodes = facts.reports.iter().enumerate().map(|(nth, (disk, report))| NodeReport {
-        node: if facts.summed.is_some() {
+        node: if facts.sums_all_nodes() {
+            crate::state::SummedDisks::ALL_NODES.into()
+        } else if facts.summed.is_some() {
             state.view.nodes[&disk.member()].node_name().into()
         } else {
             name(&disk.member())
@@ -251,6 +253,7 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
             disks_outstanding: facts.outstanding().count() as u32,
             disks_accounted_for: facts.outstanding().filter(has_addendum).count() as u32,
             routine: is_routine(state, facts),
+            has_list: facts.list.is_some(),
         })
     };
     let serials = tenants.iter().flat_map(|tenant| state.evidence.serials_of(*tenant));

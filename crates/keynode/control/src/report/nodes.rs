@@ -172,8 +172,8 @@ impl Reporter {
 
     fn certificates_at_limit(&self) -> Option<Blocker> {
         let advice = "Control has no room for another certificate of every tenant. Once it is full, \
-                      each job drops its tenant's oldest certificate and that job's exposure list. \
-                      Save them with `keyfall evidence export`.";
+                      each job drops its tenant's oldest routine certificate, or else gets one that \
+                      sums all nodes' reports. Save them with `keyfall evidence export`.";
         self.state
             .evidence
             .may_soon_drop_certificates(&self.state.view, &self.state.keys)

@@ -219,7 +219,9 @@ impl Reporter {
             tenant.pace(),
         );
         let ended = state.evidence.last_destruction(id).filter(|_| !state.jobs.contains_key(&id));
-        if ended.is_some_and(|facts| facts.summed.is_some()) {
+        if ended.is_some_and(|facts| facts.sums_all_nodes()) {
+            nodes.iter_mut().for_each(|it| it.node = crate::state::SummedDisks::ALL_NODES.into());
+        } else if ended.is_some_and(|facts| facts.summed.is_some()) {
             // Each figure is of a whole node.
             nodes
                 .iter_mut()

@@ -623,3 +623,35 @@ fn a_range_that_needs_a_locked_out_node_says_what_lets_it_start() {
     waive(&mut world, &[TheftStep::ShutOut]);
     assert!(!advice(&world).contains("locked out"));
 }
+
+#[test]
+fn a_routine_job_has_a_list_if_a_stolen_storage_node_had_its_copies() {
+    let has_list = |world: &World| {
+        let state = &world.state;
+        state.evidence.list_of_job(&state.view, &state.keys, TENANT, None).is_ok()
+    };
+    let due =
+        |world: &World| world.state.keys.tenants_to_reprotect(&world.state.view, &theft(world));
+    for begins_first in [false, true] {
+        let mut world = World::new(4);
+        world.report_keys(&KEY_NODES);
+        if begins_first {
+            rekey(&mut world);
+        }
+        world.kill(14);
+        administer(&mut world, Administration::OpenIncident(Stolen::StorageNode(NodeId(14))));
+        world.change_node(14, NodeChange::Evict).unwrap();
+        world.finish_departures();
+        try_to_finish(&mut world);
+        if begins_first {
+            assert_eq!(due(&world), [TENANT], "its job would end with no list");
+            world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+        } else {
+            rekey(&mut world);
+        }
+        assert!(has_list(&world) && due(&world).is_empty());
+        assert_eq!(finish(&mut world).routine, !begins_first);
+        rekey(&mut world);
+        assert!(!has_list(&world), "the thief has no copy under the later key");
+    }
+}

@@ -158,3 +158,29 @@ fn a_standing_order_goes_by_the_oldest_version_and_waits_for_an_open_job() {
     finish(&mut world);
     assert!(!is_due(&world));
 }
+
+#[test]
+fn no_job_displaces_the_certificate_of_a_leak() {
+    let mut world = World::new(3);
+    let run = |world: &mut World, change| {
+        world.change_keys(order(), change).unwrap();
+        finish(world)
+    };
+    let mut leaks = Vec::new();
+    for turn in 0..330 {
+        match turn % 3 {
+            0 => leaks.push(run(&mut world, KeyOrder::Reprotect { again: true })),
+            _ => assert!(run(&mut world, KeyOrder::Rekey(())).routine),
+        }
+        let kept = world.state.evidence.serials_of(TENANT).len();
+        assert!(kept <= (leaks.len() + 1).max(100), "{kept} beside {} leaks", leaks.len());
+    }
+    for leak in &leaks {
+        assert_eq!(report::certificate(&world.state, leak.serial).as_ref(), Some(leak));
+    }
+    let newest = run(&mut world, KeyOrder::Reprotect { again: true });
+    assert_eq!(newest.nodes.len(), 3, "it displaces the last routine one");
+    let summed = run(&mut world, KeyOrder::Reprotect { again: true });
+    let sums = Vec::from_iter(summed.nodes.iter().map(|it| (&*it.node, it.disks)));
+    assert_eq!((sums, summed.rewritten), (vec![("all nodes", Some(3))], newest.rewritten));
+}

@@ -462,10 +462,10 @@ fn certificates_are_kept_until_they_have_the_reports_of_two_million_nodes() {
         .extend((100_000..100_000 + room).map(|it| (it, facts.clone())));
     assert!(is_warned(&world));
     run_job(&mut world, 3);
-    assert!(certificate(&world.state, 1).is_none());
-    let drop =
-        world.state.audit.unrecorded().iter().find(|it| it.action == "drop-certificate").unwrap();
-    assert!(drop.tenant == Some(TENANT) && drop.detail.starts_with("certificate 1 "), "{drop:?}");
+    let kept = [1, 2, 3].map(|serial| certificate(&world.state, serial).unwrap());
+    assert_eq!(kept[..2], [by_disk, by_node]);
+    let sums = Vec::from_iter(kept[2].nodes.iter().map(|it| (it.disks, it.bytes_rewritten)));
+    assert_eq!(sums, [(Some(24), 2400)]);
 }
 
 #[test]

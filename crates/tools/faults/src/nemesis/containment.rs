@@ -25,7 +25,12 @@ pub async fn contain(context: &Context<'_>, name: &str, old: Tenant) -> Result<T
         let certificate = context.eventually("a routine job", rekey).await?;
         let first = context.keys(name).await?.first().context("it has no key")?.state;
         let lists_none = certificate["verified"]["exposed_versions"].is_null();
-        if certificate["routine"] != true || !lists_none || first != KeyState::Destroyed {
+        let is_plain = certificate["routine"] == true && lists_none;
+        // The job tells of a storage node that was stolen while the tenant's key existed.
+        let thefts: Vec<Value> =
+            context.eventually("the incidents", async || cli.json("incident list").await).await?;
+        let has_theft = thefts.iter().any(|it| it["stolen"] == "storage-node");
+        if !(is_plain || has_theft && !lists_none) || first != KeyState::Destroyed {
             context.find(Problem::BadEvidence, format!("a routine job gave {certificate}"));
         }
     }

@@ -176,6 +176,10 @@ pub struct Issued {
 }
 
 impl Destroyed {
+    pub fn sums_all_nodes(&self) -> bool {
+        self.summed.as_ref().is_some_and(|it| it.is_of_all_nodes)
+    }
+
     fn oldest_key_made(&self, keys: &Keys) -> Revision {
         let oldest = keys.tenants()[&self.tenant].versions.get(&self.versions[0]);
         oldest.map(|it| it.made_no_earlier()).unwrap_or_default()
@@ -290,9 +294,9 @@ impl Evidence {
     }
 
     /// Keeps the facts of a destruction, and returns the serial that its certificate will have.
-    pub(super) fn keep(&mut self, cx: &mut Context, facts: Destroyed) -> u64 {
+    pub(super) fn keep(&mut self, cx: &mut Context, keys: &Keys, facts: Destroyed) -> u64 {
         let serial = self.add_uncertified(Arc::new(facts));
-        self.make_room_for(cx, serial);
+        self.make_room_for(cx, keys, serial);
         serial
     }
 

@@ -69,7 +69,7 @@ impl State {
             .for_each(|disk| self.bar_excused_disk(disk));
         for (job, versions) in self.jobs.split_by_job(&self.keys, id, versions) {
             let facts = self.gather_facts(id, job, &versions, proof);
-            let serial = self.evidence.keep(cx!(self), facts);
+            let serial = self.evidence.keep(cx!(self), &self.keys, facts);
             self.keys.destroy(cx!(self), serial, &self.evidence.destructions()[&serial]);
         }
         if self.view.tenants[&id].revoked_versions().next().is_none() {

@@ -191,7 +191,10 @@ impl State {
         self.revoke(order, id, &versions, fresh);
         self.keys.mark_pruned(cx!(self), order, id, versions);
         // Nothing has leaked, so the list of what the last leak exposed stays.
-        if list.exposure.is_some() && !joins_list {
+        if list.exposure.is_some()
+            && !joins_list
+            && !self.keys.has_revoked_stolen_copies(&self.view, id)
+        {
             self.keys.put_list_back(&mut self.view, id, list);
         }
     }
@@ -200,8 +203,10 @@ impl State {
         let list = self.keys.save_list(&self.view, id);
         self.revoke(order, id, &[], fresh);
         self.keys.mark_rekeyed(cx!(self), &self.backups, order, id);
-        // Nothing has leaked, so the list of what the last leak exposed stays the newest.
-        self.keys.put_list_back(&mut self.view, id, list);
+        if !self.keys.has_revoked_stolen_copies(&self.view, id) {
+            // Nothing has leaked, so the list of what the last leak exposed stays the newest.
+            self.keys.put_list_back(&mut self.view, id, list);
+        }
         keys::rank_as_routine(cx!(self), id);
     }
 }

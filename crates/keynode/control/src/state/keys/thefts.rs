@@ -2,8 +2,8 @@
 
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::operator::Blocker;
-use keyfall_proto::view::{ClusterView, Theft, TheftStep};
-use keyfall_types::{KeyVersion, TenantId};
+use keyfall_proto::view::{ClusterView, Stolen, Theft, TheftStep};
+use keyfall_types::{FormatVersion, KeyVersion, TenantId};
 
 use super::Keys;
 
@@ -40,16 +40,32 @@ impl Keys {
             && self.stolen_versions(view, theft, id).any(|it| !tenant.is_fenced(it))
     }
 
-    /// Whether a routine job has revoked a version that the thief may have. Its certificate would
-    /// say that no leak was reported, which a waiver of the step does not make true.
+    /// Whether a stolen storage node may have copies under a version that is revoked now. A job
+    /// lists its objects then, even if no key has leaked.
+    pub(in crate::state) fn has_revoked_stolen_copies(
+        &self,
+        view: &ClusterView,
+        id: TenantId,
+    ) -> bool {
+        let has_copies = |theft: &Theft| {
+            matches!(theft.stolen(), Stolen::StorageNode(_))
+                && self.stolen_versions(view, theft, id).any(|it| view.tenants[&id].is_fenced(it))
+        };
+        view.format >= FormatVersion::V8 && view.thefts.values().any(|it| has_copies(it))
+    }
+
+    /// Whether a routine job would end without telling of this theft, which a waiver of the step
+    /// does not excuse. It would say that a stolen key has not leaked, or list no stolen copies.
     pub(in crate::state) fn has_stolen_key_in_routine_job(
         &self,
         view: &ClusterView,
         theft: &Theft,
         id: TenantId,
     ) -> bool {
+        let has = |step| theft.steps().contains(&step);
         !view.tenants[&id].is_emptied()
-            && theft.steps().contains(&TheftStep::TenantKeys)
+            && (has(TheftStep::TenantKeys)
+                || has(TheftStep::DataKeys) && !self.is_exposure_of_job(view, id))
             && self.stolen_versions(view, theft, id).any(|it| self.was_revoked_by_routine(id, it))
     }
 
