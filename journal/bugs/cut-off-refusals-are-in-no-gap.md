@@ -12,8 +12,8 @@ Script: `repro/open/design-cut_off_nodes_answers_are_in_no_gap`.
 
 **Cost.** A dead node looks the same, so every listing names such a gap until it is back or evicted.
 
-**Left open.** A node that is both evicted by an operator and cut off can still refuse requests outside any gap. The other choice was a gap for ever for each node that ever died.
+**An evicted node that is cut off** could still refuse requests after its gap had ended. A gateway now closes connections once it has had no lease for 75 s, and its gap ends that long after its eviction. It goes on answering while all three holders store its records, so clients still get 503 during an outage of control. One peer is not enough, since that may be cut off and evicted too.
 
 **Test.** `test_a_cut_off_nodes_refusal_is_logged_or_in_a_gap` and `a_gateway_may_refuse_requests_unless_its_last_start_has_stopped_cleanly`. `a_clean_stop_leaves_no_gap_and_a_lost_node_only_its_last_seconds` had asked for no gap after the lease, which was the bug, and now asks for exactly this one. In the fault run, such a gap excuses no request that was served.
 
-**Expected failure.** `test_the_refusal_of_an_evicted_node_that_is_cut_off_is_logged_or_in_a_gap` shows what is left.
+`test_the_refusal_of_an_evicted_node_that_is_cut_off_is_logged_or_in_a_gap` shows the evicted node.

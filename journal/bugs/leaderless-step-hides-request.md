@@ -6,6 +6,8 @@
 
 **Cause.** A new leader has nothing in `watched`, so `Clocks::step` notes no step. `start_of_gap` then has no setback by which to widen the gap.
 
-**Proposed fix.** Let a rise in the steady clock's lead, which `note_lead` measures across leaders, count as a setback. Or stamp batches with the steady clock.
+**Fix.** Both ends of a gap have [stamps](../order-of-reads.md). If less time has passed between their dates than between their stamps, the clocks went back, and the gap is widened by that on both sides.
 
-**Test.** `test_a_gap_covers_a_read_after_the_clocks_went_back_with_no_leader` is expected to fail. It waits until the clocks have made up for the step. Setting them forward instead hid the read even where control kept its leader, so that short cut would not show this cause.
+**Cost.** A holder also lists the segments on either side of such a step, or those that it leaves out would pass for a wide gap.
+
+**Tests.** `test_a_gap_covers_a_read_after_the_clocks_went_back_with_no_leader` and `a_crashs_gap_has_the_dates_from_before_and_after_a_step_back_that_nobody_saw`.

@@ -12,7 +12,9 @@ Script: `repro/open/keys-long_download_is_marked_unread`.
 
 **Rejected.** One record at the end would leave a running download out of every listing. A margin before the revocation has no right size.
 
-**Left open.** A download ends when its last chunk goes to the connection, whose buffers a slow client may read later. `test_a_download_that_waits_in_the_connections_buffers_counts_as_read` is expected to fail. No further record is made within 10 ms of the last.
+**A client that pauses.** A download still ended when its last chunk went to the connection, whose buffers can hold megabytes. The connection now keeps it until the socket has no unsent byte, and its flush waits for that, under the rule for slow readers. A connection that ends earlier is reset, since the kernel would go on sending. That costs one `ioctl` for each GET.
+
+Waiting for the acknowledgement instead would give most downloads a second record, since clients delay it by 40 ms. Waiting for the next request would mark whatever a pooled connection last fetched. So bytes in the client's own buffer count as read when they arrive. The expected failure had its whole object there, and `test_a_download_that_waits_in_the_connections_buffers_counts_as_read` now keeps most of it on the node. No further record is made within 10 ms of the last.
 
 **Cost.** Each GET of an object takes the recorder's lock and reads the clocks once more, and its body is boxed once more. One that takes over 10 ms to send has two records. None of this was measured.
 

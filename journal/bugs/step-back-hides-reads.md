@@ -19,8 +19,8 @@
 
 **Cost.** A tenant's later lists are exact only while they are its newest. An older one may be null while a list from before the step is kept.
 
-**Left open.** A step is not noted if it is under 30 s, or comes while control has no leader, or before format 7. Only the last 16 are kept. A gateway could mend the first by dating no record before a revocation that it has seen. That was not built.
+**From format 8** [stamps](../order-of-reads.md) replace the noted steps, which missed a step of under 30 s, one while control had no leader, and all but the last 16.
 
 **Tests.** `a_step_back_widens_the_search_for_reads_only_of_lists_from_before_it` and `a_restore_keeps_a_step_back_that_came_after_the_backup`.
 
-**Expected failure.** `test_a_read_counts_though_every_clock_was_ahead_at_the_revocation` passes for 600 s, which failed before the fix, and fails for 25 s.
+`test_a_read_counts_though_every_clock_was_ahead_at_the_revocation` failed for 600 s before the first fix, and for 25 s before the stamps.

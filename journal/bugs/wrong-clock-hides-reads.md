@@ -27,14 +27,14 @@ A margin for every leak was rejected. With right clocks, a read just before the 
 
 **During the upgrade.** A model-run test found that format 6 took the operator's word for the time, though it cannot record the difference. With the cluster ten minutes behind, a leak that 0.3.0 refused as being in the future gave `read: false`. Format 6 refuses it again: `a_leak_far_ahead_of_the_cluster_is_refused_unless_the_difference_is_recorded`.
 
-**Left open.** A correction between the leak and the order is not noted if it is under 30 s, or comes while control has no leader. Noting smaller steps would take each stall of renewals for one. Records from before the upgrade keep their dates.
+**From format 8** [stamps](../order-of-reads.md) replace the noted steps, which missed a correction of under 30 s, or one while control had no leader. Records from before keep only their dates.
 
 **Cost.** One more lock and one more reading of a clock for each request.
 
 **Test.** `test_a_read_through_a_node_with_a_wrong_clock_has_its_true_date`. Both cases fail on b3f03b15.
 Also `test_a_clock_that_was_far_ahead_leaves_no_long_gap`, `test_a_read_counts_though_every_storage_nodes_clock_is_behind`, and the tests named `a_leader_whose_clock_is_...` in Python and in Rust.
 
-**Expected failure.** `test_a_read_counts_though_every_clock_was_behind_since_the_founding` passes but for its case with a correction of 20 s.
+`test_a_read_counts_though_every_clock_was_behind_since_the_founding` failed for a correction of 20 s until then.
 
 **Clocks that are set in turn.** A model-run test found that the step was not noted if no majority of the storage nodes agreed for over 20 s. The leader's watch lapsed meanwhile, though it went on leading.
 It now lapses only if the leader has taken no renewals for that long. `test_a_read_counts_though_the_clocks_are_set_in_turn` failed before that.

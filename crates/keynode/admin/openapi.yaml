@@ -1343,7 +1343,8 @@ components:
       type: object
       properties:
         ids: { type: string, description: "In base64: ids of 16 bytes, one after another" }
-        has_gaps: { type: boolean, description: The access log may lack some reads }
+        has_gaps: { type: boolean, description: This page may lack some reads }
+        only_doubtful: { type: [string, "null"], description: "Unless null, it can lack only these ids. They were read at a date before `since`, by a clock that may have been behind. Give an exposure list's own `since`, or only dates are compared" }
         next: { type: [string, "null"] }
     ListPart:
       description: Consecutive versions of a list of exposed objects, late ones aside

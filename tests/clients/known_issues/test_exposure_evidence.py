@@ -5,18 +5,20 @@ from __future__ import annotations
 import time
 from contextlib import closing
 from datetime import UTC, datetime
+from http.client import HTTPConnection, HTTPResponse
+from pathlib import Path
 
 import pytest
 
 import raw
 from cluster import MIB
 
-from .faults import WallClock
+from .faults import WallClock, fix_receive_buffers
 from .lab import STORAGE, Lab, in_parallel
 from .scenes import Links, acme, as_importer, as_undeleted, insist, lines, with_new_key
 from .test_procedures import back_up
 from .test_restores import restore_and_start
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 
 def reads(lab: Lab) -> dict[str, bool | None]:
@@ -61,20 +63,32 @@ def test_a_download_that_outlasts_the_revocation_counts_as_read(lab: Lab) -> Non
     expect(reads(lab)["key"] is not False, "most of it was served after the revocation")
 
 
-@open_bug("long-download-is-marked-unread")
 @pytest.mark.time_limit(180)
 def test_a_download_that_waits_in_the_connections_buffers_counts_as_read(lab: Lab) -> None:
-    bucket = acme(lab)
-    bucket.must("PUT", "key", bytes(50_000))
+    """The client's own buffer is too small for the object, and the node's takes the rest."""
+    bucket, size = acme(lab), 300_000
+    for key in ("paused", "ended"):
+        bucket.must("PUT", key, bytes(size))
+    fix_receive_buffers(16_384)
+    Path("/proc/sys/net/ipv4/tcp_wmem").write_text(f"4096 {4 * MIB} {4 * MIB}")
 
-    with closing(raw.connect(bucket.tenant)) as connection:
-        connection.request("GET", "/data/key", headers=raw.sign(bucket.tenant, "GET", "/data/key"))
-        download = connection.getresponse()
-        time.sleep(40)  # Longer than any margin for wrong clocks.
+    def begin(connection: HTTPConnection, key: str) -> HTTPResponse:
+        target = f"/data/{key}"
+        connection.request("GET", target, headers=raw.sign(bucket.tenant, "GET", target))
+        return connection.getresponse()
+
+    with closing(raw.connect(bucket.tenant)) as first, closing(raw.connect(bucket.tenant)) as other:
+        paused, ended = begin(first, "paused"), begin(other, "ended")
+        time.sleep(1)
+        ended.read()
+        time.sleep(5)
         lab.order("reprotect", "acme", "--yes")
-        require(len(download.read()) == 50_000, "the download failed")
+        require(len(paused.read()) == size, "the download failed")
+        marks = reads(lab)
+        require(len(begin(first, "paused").read()) == size, "the connection is of no further use")
 
-    expect(reads(lab)["key"] is not False, "the client read it after the revocation")
+    expect(marks["paused"], "the client read it after the revocation")
+    expect(marks["ended"] is False, "a download counts for as long as its connection is open")
 
 
 @pytest.mark.time_limit(180)

@@ -14,7 +14,7 @@ import pytest
 
 from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 # A node sees a shift within a second, and the others hear of it with their next leases.
 SPREADS_S = 5
@@ -152,9 +152,7 @@ def test_a_start_under_a_slow_clock_hides_no_gap_of_a_crash(lab: Lab) -> None:
     expect(marks(lab)[0] is not False, "a version that was read is marked as unread")
 
 
-@pytest.mark.parametrize(
-    "ahead_s", [600, pytest.param(25, marks=open_bug("step-back-hides-reads"))]
-)
+@pytest.mark.parametrize("ahead_s", [600, 25])
 def test_a_read_counts_though_every_clock_was_ahead_at_the_revocation(
     lab: Lab, ahead_s: int
 ) -> None:

@@ -60,7 +60,7 @@ def test_a_read_is_counted_though_its_first_voter_is_silent(lab: Lab) -> None:
         (300, True),
         (120, False),
         (600, False),
-        pytest.param(20, True, marks=open_bug("wrong-clock-hides-reads")),
+        (20, True),
     ],
 )
 def test_a_read_counts_though_every_clock_was_behind_since_the_founding(
@@ -105,21 +105,31 @@ def test_a_key_is_not_listed_as_unused_after_a_crash_of_its_gateway(
     assert lab.admin("access-key", "list", "acme")[2]["uses_unknown_until"] is None
 
 
-@open_bug("cut-off-refusals-are-in-no-gap")
+@pytest.mark.time_limit(300)
 def test_the_refusal_of_an_evicted_node_that_is_cut_off_is_logged_or_in_a_gap(lab: Lab) -> None:
     bucket, links = acme(lab, zones="abcd"), Links(lab)
     for other in links.rows.keys() - {"storage-1"}:
         links.cut("storage-1", other)
     require(within(30, lambda: not lab.member("storage-1")["up"]), "it kept its lease")
     insist(lab, "node", "evict", "storage-1", "--wait", "--yes")
-    time.sleep(4)
-    since = now()
+    answers = list[tuple[str, str]]()
 
-    request = bucket.send("GET", "0").headers["x-amz-request-id"]
+    def has_fallen_silent() -> bool:
+        since = now()
+        try:
+            answers.append((since, bucket.send("GET", "0").headers["x-amz-request-id"]))
+        except ConnectionError:
+            return True
+        return False
 
-    log = lines(lab, "access-log", "acme", "--since", since)
-    has_gap = any(it.get("gap", {}).get("node") == "storage-1" for it in log)
-    expect(request in str(log) or has_gap, "the log has neither the request nor a gap")
+    expect(within(120, has_fallen_silent, 0.5), "it answers for ever")
+
+    for since, request in (answers[0], answers[-1]):
+        log = lines(lab, "access-log", "acme", "--since", since)
+        has_gap = any(it.get("gap", {}).get("node") == "storage-1" for it in log)
+        expect(request in str(log) or has_gap, "the log has neither the request nor a gap")
+    has_ended = within(60, lambda: not lines(lab, "access-log", "acme", "--since", now()), 1)
+    expect(has_ended, "its gap has no end")
 
 
 @pytest.mark.time_limit(240)

@@ -23,7 +23,6 @@ pytestmark = pytest.mark.time_limit(400)
 CERTIFICATES_KEPT = 100
 
 
-@open_bug("leaderless-step-hides-request")
 def test_a_gap_covers_a_read_after_the_clocks_went_back_with_no_leader(lab: Lab) -> None:
     """The lease outlasts control's outage, and a held sync keeps the read's record in memory."""
     clock, step_s = WallClock(lab), -60

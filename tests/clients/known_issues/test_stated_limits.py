@@ -10,7 +10,7 @@ from cluster import MIB
 
 from .faults import WallClock, drop_packets, failing
 from .lab import STORAGE, VOTERS, Lab, in_parallel
-from .scenes import acme, problems
+from .scenes import acme, insist, problems
 from .test_keys_and_dates import after_a_reboot, retain, sign_ahead, soon, wait_in
 from .verdicts import expect, open_bug, require, within
 
@@ -108,20 +108,36 @@ def test_a_job_ends_beside_two_nodes_that_take_no_calls(lab: Lab) -> None:
     expect(have_ended, " ".join(map(lab.blockers, tenants)))
 
 
-@open_bug("reads-stop-without-the-audit")
-def test_reads_under_a_revoked_key_go_on_while_the_audit_cannot_be_written(lab: Lab) -> None:
-    fault = failing(lab, "sync", "*/audit/*", "error")
+@pytest.mark.time_limit(240)
+@pytest.mark.parametrize("fault_of", ["all", "most", "one", "one-beside-a-dead-one"])
+def test_reads_under_a_revoked_key_go_on_while_the_audit_cannot_be_written(
+    lab: Lab, fault_of: str
+) -> None:
+    voters = {"all": "?", "most": "[12]"}.get(fault_of, "1")
+    fault = failing(lab, "sync", f"*/key-{voters}/data/audit/*", "error")
     lab.plan()
     lab.up(fault.env)
     bucket = lab.bucket("acme")
-    bucket.store(1)
+    keys = bucket.store(10)
     lab.order("sweep", "pause", "acme")
     lab.order("key", "revoke", "acme", "--yes")
+    if fault_of == "one-beside-a-dead-one":
+        lab.kill("key-3")
+        insist(lab, "tenant", "quota", "acme", "--objects", "100")
 
     fault.begin()
 
-    read = bucket.send("GET", "0")
-    expect(read.status == 200, f"it gets {read.body!r}", sign=read.status == 503)
+    for key in keys:
+        read = bucket.send("GET", key)
+        expect(read.status == 200, f"it gets {read.body!r}", sign=read.status == 503)
+    fault.end()
+    lab.up(fault.env)
+    insist(lab, "sweep", "resume", "acme")
+    insist(lab, "key", "destroy", "acme", "--wait", "--yes")
+    notes = lab.admin("certificate", "show", "acme")["not_scanned"]
+    actions = [entry["action"] for entry in lab.audit("acme")]
+    is_named = [any("singly" in it for it in notes), "unlisted-reads" in actions]
+    expect(is_named == [fault_of != "one"] * 2, f"{notes}, {actions}")
 
 
 @open_bug("quota-is-passed-between-counts")

@@ -3,11 +3,14 @@
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use rustix::ioctl::{Getter, Opcode, ioctl};
 use tokio::time::{Instant, Sleep};
 
 /// A client must move this much within each timeout, so a trickle counts as silence.
@@ -69,30 +72,70 @@ pub async fn discard_rest(
     }
 }
 
+/// How often a flush looks whether the socket has sent everything.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Keeps things until all that was written before has left this host, or never will.
+#[derive(Clone, Default)]
+pub struct UntilSent(Arc<Mutex<Vec<Box<dyn Send>>>>);
+
+impl UntilSent {
+    pub fn keep(&self, thing: impl Send + 'static) {
+        self.0.lock().push(Box::new(thing));
+    }
+}
+
+/// The bytes of a TCP socket that wait for the peer to make room. Zero for any other socket.
+#[expect(unsafe_code, reason = "no library has this request")]
+fn unsent_bytes(socket: impl AsFd) -> usize {
+    const SIOCOUTQNSD: Opcode = 0x894B;
+    // SAFETY: This request only writes one `int`.
+    let bytes = unsafe { ioctl(socket, Getter::<SIOCOUTQNSD, std::ffi::c_int>::new()) };
+    bytes.map_or(0, |it| it as usize)
+}
+
 /// A stream whose writes fail when the peer reads too slowly.
 ///
 /// For several timeouts a slow reader looks like one that has stopped. Both are given that long,
 /// unless the node needs what they hold.
-pub struct WriteTimeout<S> {
+pub struct WriteTimeout<S: AsFd> {
     stream: S,
     allowance: Allowance,
     timeout: Duration,
     is_crowded: Box<dyn Fn() -> bool + Send + Sync>,
     next_try: Option<Pin<Box<Sleep>>>,
+    until_sent: UntilSent,
+    /// As of the last look during a flush.
+    unsent: usize,
 }
 
-impl<S> WriteTimeout<S> {
+impl<S: AsFd> WriteTimeout<S> {
     pub fn new(
         stream: S,
         timeout: Duration,
         is_crowded: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
         let allowance = Allowance::new(timeout.saturating_mul(HIDDEN_STEPS));
-        Self { stream, allowance, timeout, is_crowded: Box::new(is_crowded), next_try: None }
+        let (is_crowded, until_sent) = (Box::new(is_crowded), UntilSent::default());
+        Self { stream, allowance, timeout, is_crowded, next_try: None, until_sent, unsent: 0 }
+    }
+
+    /// While that keeps anything, a flush waits for the socket's own buffer too.
+    pub fn until_sent(&self) -> UntilSent {
+        self.until_sent.clone()
     }
 }
 
-crate::read_through!(WriteTimeout);
+impl<S: AsFd> Drop for WriteTimeout<S> {
+    fn drop(&mut self) {
+        // Otherwise the kernel would go on sending after the close.
+        if !self.until_sent.0.lock().is_empty() && unsent_bytes(&self.stream) > 0 {
+            _ = socket2::SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+        }
+    }
+}
+
+crate::read_through!(WriteTimeout, AsFd);
 
 impl<S: AsFd> WriteTimeout<S> {
     /// Linux calls a socket writable only once much of its buffer is free, which may be over a
@@ -107,15 +150,39 @@ impl<S: AsFd> WriteTimeout<S> {
                 Err(Errno::AGAIN) => {}
                 outcome => return Poll::Ready(outcome.map_err(Into::into)),
             }
-            if self.allowance.poll_exhausted(cx).is_ready()
-                || self.allowance.waited() >= self.timeout && (self.is_crowded)()
-            {
-                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-            }
-            let pause = || Box::pin(tokio::time::sleep(self.timeout / TRIES_PER_TIMEOUT));
-            ready!(self.next_try.get_or_insert_with(pause).as_mut().poll(cx));
-            self.next_try = None;
+            ready!(self.poll_pause(cx, self.timeout / TRIES_PER_TIMEOUT))?;
         }
+    }
+
+    fn poll_sent(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.until_sent.0.lock().is_empty() {
+            let before = std::mem::replace(&mut self.unsent, unsent_bytes(&self.stream));
+            if self.unsent < before {
+                self.allowance.progress(before - self.unsent);
+            }
+            match self.unsent {
+                0 => self.until_sent.0.lock().clear(),
+                _ => ready!(self.poll_pause(cx, LOOK_EVERY))?,
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Waits before the next try, or fails if the reader has had its time.
+    fn poll_pause(&mut self, cx: &mut Context<'_>, pause: Duration) -> Poll<io::Result<()>> {
+        if self.allowance.poll_exhausted(cx).is_ready()
+            || self.allowance.waited() >= self.timeout && (self.is_crowded)()
+        {
+            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        }
+        let next_try = self.next_try.get_or_insert_with(|| Box::pin(tokio::time::sleep(pause)));
+        // A longer pause may be left over from a write.
+        if next_try.deadline() > Instant::now() + pause {
+            next_try.as_mut().reset(Instant::now() + pause);
+        }
+        ready!(next_try.as_mut().poll(cx));
+        self.next_try = None;
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -140,7 +207,8 @@ impl<S: AsyncWrite + AsFd + Unpin> AsyncWrite for WriteTimeout<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+        ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
+        self.poll_sent(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

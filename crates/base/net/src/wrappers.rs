@@ -3,8 +3,8 @@
 /// Implements `AsyncRead` for `$wrapper<S>`, through its field `stream`.
 #[macro_export]
 macro_rules! read_through {
-    ($wrapper:ident) => {
-        impl<S: tokio::io::AsyncRead + Unpin> tokio::io::AsyncRead for $wrapper<S> {
+    ($wrapper:ident $(, $bound:ident)?) => {
+        impl<S: tokio::io::AsyncRead + Unpin $(+ $bound)?> tokio::io::AsyncRead for $wrapper<S> {
             fn poll_read(
                 mut self: std::pin::Pin<&mut Self>,
                 cx: &mut std::task::Context<'_>,

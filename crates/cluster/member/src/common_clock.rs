@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyfall_proto::access_log::TOLERATED_LEAD;
+use keyfall_proto::access_log::{Moment, TOLERATED_LEAD};
 use keyfall_types::Timestamp;
 use tokio::time::Instant;
 
@@ -45,6 +45,18 @@ impl Member {
             }
             None => Timestamp::now().max(control),
         }
+    }
+
+    /// The present, as the access log has it.
+    pub fn moment(&self) -> Moment {
+        let stamp = self.steady_estimate().and_then(|it| self.shared.view.load().stamp(it));
+        Moment { date: self.common_clock(), stamp }
+    }
+
+    /// The steady clock's last reading plus the time since, even if the lease has ended. It must
+    /// end nothing.
+    pub fn steady_estimate(&self) -> Option<Timestamp> {
+        self.shared.steady_clock.lock().now()
     }
 
     /// The time on which most storage nodes have lately agreed, if any.

@@ -3,6 +3,9 @@
 //! Each start of a gateway writes one stream, cut into segments that follow each other with no time in
 //! between. So whatever is lost leaves a stretch of time that no segment covers. A clock that goes back
 //! begins a new segment, so only their numbers give the segments' order.
+//!
+//! Dates are for people. Whether a read may have followed a leak also goes by their
+//! [stamps](crate::view::ClusterView::stamp), which no wall clock moves.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -39,9 +42,59 @@ pub const TOLERATED_LEAD: Duration = Duration::from_secs(2);
 /// A running download gets a further record as often.
 pub const HEARTBEAT: Duration = Duration::from_mins(1);
 
+/// A gateway stops answering once it has had no lease for this long, unless all its holders still
+/// store its records. So the gap of one that is cut off has an end.
+pub const CUT_OFF_LIMIT: Duration = Duration::from_secs(75);
+
+/// An order may take this long from its operator's clock to a key node's, and those clocks may drift.
+const LEAK_MARGIN: Duration = Duration::from_secs(30);
+
 /// How the id of each of the tenant's access keys begins.
 pub fn access_key_prefix(tenant: TenantId) -> String {
     format!("KF{:08X}", tenant.0 >> 32)
+}
+
+/// A point in time by both clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Moment {
+    pub date: Timestamp,
+    /// `None` before format 8.
+    pub stamp: Option<Timestamp>,
+}
+
+impl Moment {
+    /// How far the wall clocks have surely gone back since `earlier`, if by more than they may differ.
+    pub fn setback_since(self, earlier: Self) -> Option<Duration> {
+        let (stamp, then) = self.stamp.zip(earlier.stamp)?;
+        let due = earlier.date.plus(stamp.since(then)).minus(then.since(stamp));
+        Some(due.since(self.date)).filter(|it| *it > TOLERATED_LEAD)
+    }
+}
+
+/// From when on a list of exposed objects counts reads, by their stamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeakStamps {
+    /// Zero if the revocation came before format 8, and so before every stamp.
+    pub revoked: Timestamp,
+    /// Of the time that an operator gave for the leak.
+    pub leaked: Option<Timestamp>,
+}
+
+impl LeakStamps {
+    /// Whether `moment` may have followed the leak, which has the date `since`.
+    ///
+    /// A leak's own stamp is rough, so it counts only against a date that it shows to be early.
+    pub fn may_precede(self, since: Timestamp, moment: Moment) -> bool {
+        let is_misdated =
+            moment.setback_since(Moment { date: since, stamp: self.leaked }).is_some();
+        moment.date >= since
+            || moment.stamp >= Some(if is_misdated { self.earliest() } else { self.revoked })
+    }
+
+    /// No lower stamp can be of a read that counts.
+    pub fn earliest(self) -> Timestamp {
+        self.leaked.map_or(self.revoked, |leak| leak.minus(LEAK_MARGIN).min(self.revoked))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +121,10 @@ pub struct AccessRecord {
     #[serde(default, with = "keyfall_types::since_v6")]
     #[serde(skip_serializing_if = "keyfall_types::is_default_before_v6")]
     pub continues: Option<Timestamp>,
+    /// Of the same moment as `time`.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    #[serde(skip_serializing_if = "keyfall_types::is_default_before_v8")]
+    pub stamp: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,13 +164,12 @@ impl AccessRecord {
         Some(version_digest(bucket, key, version_id.as_ref()?, self.modified?))
     }
 
+    pub fn moment(&self) -> Moment {
+        Moment { date: self.time, stamp: self.stamp }
+    }
+
     pub fn append_to(&self, bytes: &mut Vec<u8>) {
-        let start = bytes.len();
-        // Few records have a field that version 1 lacks, and only those take a buffer of their own.
-        if postcard::to_io(self, &mut *bytes).is_err() {
-            bytes.truncate(start);
-            bytes.extend(to_marked(self));
-        }
+        bytes.extend(to_marked(self));
     }
 
     /// Each record with its bytes. It ends after the first that does not decode.
@@ -149,9 +205,20 @@ pub struct Extent {
     /// Only release 0.3.0 sets this. No reader uses it, but it is part of a closed file's name.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub lead: Duration,
+    /// That of `from`, and the highest in it.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub stamps: Option<(Timestamp, Timestamp)>,
 }
 
 impl Extent {
+    pub fn beginning(&self) -> Moment {
+        Moment { date: self.from, stamp: self.stamps.map(|it| it.0) }
+    }
+
+    pub fn end(&self) -> Moment {
+        Moment { date: self.to, stamp: self.stamps.map(|it| it.1) }
+    }
+
     /// Its place in a listing, which has each gateway's segments `in_sequence`, or else all by date.
     pub fn rank(&self, in_sequence: bool) -> (Timestamp, LogSegmentId) {
         (if in_sequence { Timestamp(0) } else { self.from }, self.id)
@@ -163,9 +230,25 @@ impl Extent {
 pub struct Window {
     pub since: Timestamp,
     pub until: Timestamp,
+    /// It also has everything from this stamp on, whatever its date.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub or_stamped_since: Option<Timestamp>,
 }
 
 impl Window {
+    pub const fn between(since: Timestamp, until: Timestamp) -> Self {
+        Self { since, until, or_stamped_since: None }
+    }
+
+    /// Whether it has any of the time from the date `from` to `end`.
+    pub fn meets(self, from: Timestamp, end: Moment) -> bool {
+        self.overlaps(from, end.date) || self.has_stamp(end.stamp)
+    }
+
+    fn has_stamp(self, stamp: Option<Timestamp>) -> bool {
+        self.or_stamped_since.is_some() && stamp >= self.or_stamped_since
+    }
+
     pub fn overlaps(self, from: Timestamp, to: Timestamp) -> bool {
         self.since <= to && from <= self.until
     }
@@ -199,7 +282,7 @@ impl AccessFilter {
         if matches!(record.status, OMITTED | DISPLACED) {
             let from = record.continues.unwrap_or(record.time);
             return (owner == self.tenant || record.access_key.is_some())
-                && self.window.searched().overlaps(from, record.time);
+                && self.window.searched().meets(from, record.moment());
         }
         let fits = |(bucket, key): (Option<&String>, Option<&String>)| {
             self.bucket.as_ref().is_none_or(|wanted| bucket == Some(wanted))
@@ -207,10 +290,11 @@ impl AccessFilter {
         };
         let others = record.objects.iter().map(|it| (Some(&it.bucket), Some(&it.key)));
         let is_former = |id: &String| self.former_keys.iter().any(|start| id.starts_with(start));
+        // Of a download's records, only the first in the window is listed.
+        let has_date = record.continues.is_none_or(|earlier| earlier < self.window.since)
+            && self.window.overlaps(record.continues.unwrap_or(record.time), record.time);
         (owner == self.tenant || record.access_key.iter().any(is_former))
-            // Of a download's records, only the first in the window is listed.
-            && record.continues.is_none_or(|earlier| earlier < self.window.since)
-            && self.window.overlaps(record.continues.unwrap_or(record.time), record.time)
+            && (has_date || self.window.has_stamp(record.stamp))
             && (self.access_key.is_none() || self.access_key == record.access_key)
             && others.chain([(record.bucket.as_ref(), record.key.as_ref())]).any(fits)
     }
@@ -221,7 +305,7 @@ impl AccessFilter {
 pub struct FlushAccessLog;
 
 /// The first of a node's copies after a rank. Beside those in the window, it lists each that begins or
-/// ends a stream, since those show that a gateway was not serving, and each at which a clock went back.
+/// ends a stream, since those show that a gateway was not serving, and those around a step back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListLogSegments {
     pub after: Option<(Timestamp, LogSegmentId)>,
@@ -244,6 +328,9 @@ pub struct LogBounds {
     /// Every storage node that has ever started, evicted ones too.
     pub gateways: Vec<GatewayLife>,
     pub former_keys: Vec<String>,
+    /// From when on each of its lists of exposed objects counts reads.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub leaks: Vec<(Timestamp, LeakStamps)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -257,6 +344,9 @@ pub struct GatewayLife {
     pub down_since: Option<Timestamp>,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub refusing: Option<Refusing>,
+    /// That of `down_since`.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub down_stamp: Option<Timestamp>,
 }
 
 /// A gateway that is cut off or evicted still refuses requests, and cannot store their records.
@@ -272,4 +362,26 @@ requests! {
     ListLogSegments => Vec<Extent>, "access-log.list", Background, [Key];
     ReadLogSegment => Result<(Extent, Bytes), String>, "access-log.read", Background, [Key];
     GetLogBounds => ControlResult<LogBounds>, "operator.log-bounds", Background, [Key];
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In milliseconds from the leak's date and stamp. The revocation came 100 s after the leak.
+    fn counts(date: i64, stamp: i64) -> bool {
+        let at = |base: u64, offset| Timestamp(base.strict_add_signed(offset));
+        let leak = LeakStamps { revoked: at(500_000, 100_000), leaked: Some(at(500_000, 0)) };
+        let read = Moment { date: at(900_000, date), stamp: Some(at(500_000, stamp)) };
+        leak.may_precede(at(900_000, 0), read)
+    }
+
+    #[test]
+    fn a_read_before_the_leaks_date_counts_only_if_its_stamp_says_otherwise() {
+        assert!(counts(0, -400_000));
+        assert!(!counts(-1, -1) && !counts(-1, 1000), "the clocks agree");
+        assert!(counts(-20_000, 0) && counts(-20_000, -5000), "the leak's stamp may be late");
+        assert!(!counts(-400_000, -60_000));
+        assert!(counts(-1, 100_000));
+    }
 }

@@ -7,6 +7,7 @@ use keyfall_net::requests;
 use keyfall_types::{Digest, JobId, KeyVersion, Revision, TenantId, Timestamp, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::access_log::LeakStamps;
 use crate::catalog::Position;
 use crate::control::ControlResult;
 
@@ -177,6 +178,8 @@ pub struct ExposureList {
     pub since: Timestamp,
     /// In order. `None` if it was not hashed: it has no certificate, or was counted before format 5.
     pub parts: Option<Vec<ListPart>>,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub stamps: LeakStamps,
 }
 
 /// From a key node to control. The reply also has where the tenant's ranges begin, in order.

@@ -16,6 +16,8 @@ export function idsIn(base64) {
 export class Reads {
   /** @type {Set<string>} */
   #unread;
+  /** @type {Set<string>} */
+  #undoubted;
   hasGaps = false;
 
   /**
@@ -24,19 +26,22 @@ export class Reads {
    */
   constructor(versions) {
     this.#unread = new Set(versions.flatMap(({ ids }) => ids));
+    this.#undoubted = new Set(this.#unread);
   }
 
   /** @param {ReadIds} page */
-  note({ ids, has_gaps }) {
-    this.hasGaps ||= has_gaps;
+  note({ ids, has_gaps, only_doubtful }) {
+    this.hasGaps ||= has_gaps && !only_doubtful;
+    for (const id of idsIn(only_doubtful ?? "")) this.#undoubted.delete(id);
     for (const id of idsIn(ids)) this.#unread.delete(id);
   }
 
   /**
-   * Null if no read is known, but one may be in a gap.
+   * Null if no read is known, but one may be in a gap or have a wrong date.
    * @param {ListedVersion} version
    */
   include({ ids }) {
-    return ids.some((id) => !this.#unread.has(id)) || (this.hasGaps ? null : false);
+    const isInDoubt = this.hasGaps || ids.some((id) => !this.#undoubted.has(id));
+    return ids.some((id) => !this.#unread.has(id)) || (isInDoubt ? null : false);
   }
 }

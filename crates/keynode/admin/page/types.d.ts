@@ -167,6 +167,7 @@ interface Usage {
 interface ReadIds {
   ids: string;
   has_gaps: boolean;
+  only_doubtful?: string | null;
   next: string | null;
 }
 

@@ -107,6 +107,11 @@ impl Audit {
         self.0.author.keep(shares).await
     }
 
+    /// Returns once neither this node's disk nor a majority's take entries.
+    pub async fn until_unwritable(&self) {
+        self.0.author.until_unwritable().await;
+    }
+
     pub async fn record_actions(&self, actions: Vec<OperatorAction>) -> Result<(), KeyError> {
         self.0.author.commit(actions.into_iter().map(file_action).collect()).await
     }

@@ -6,7 +6,7 @@
 //! A share of a key waits only for this node's own disk, since a majority's shares make the key.
 //! The other holders get such entries a little later, many at a time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +72,8 @@ pub(crate) struct Author {
     committed: watch::Sender<u64>,
     /// How many of them are committed, or are synced on this node.
     kept: watch::Sender<u64>,
+    /// The holders whose last append failed.
+    failing: watch::Sender<BTreeSet<NodeId>>,
 }
 
 struct Tail {
@@ -208,7 +210,7 @@ impl Tail {
 
 impl Author {
     pub fn new(net: Net, member: Member) -> Self {
-        let (written, shared, committed, kept) = Default::default();
+        let (written, shared, committed, kept, failing) = Default::default();
         Self {
             net,
             tail: Mutex::new(Tail::new(&member, 0)),
@@ -217,6 +219,7 @@ impl Author {
             shared,
             committed,
             kept,
+            failing,
         }
     }
 
@@ -244,6 +247,17 @@ impl Author {
         };
         self.shared.send_replace(());
         wait_for(&self.kept, queued).await
+    }
+
+    /// Returns once neither this node's disk nor enough others take entries.
+    pub async fn until_unwritable(&self) {
+        let is_unwritable = |failing: &BTreeSet<NodeId>| {
+            failing.contains(&self.net.me()) && {
+                let Holders { nodes, needed } = Holders::of(&self.member.view());
+                nodes.iter().filter(|it| !failing.contains(it)).count() < needed
+            }
+        };
+        _ = self.failing.subscribe().wait_for(is_unwritable).await;
     }
 
     pub fn chain(&self) -> String {
@@ -303,7 +317,12 @@ impl Author {
             };
             let (chain, offset) = (append.chain.clone(), append.offset);
             let end = offset + append.piece.len() as u64;
-            match ask(&self.net, holder, append, APPEND_TIMEOUT).await {
+            let outcome = ask(&self.net, holder, append, APPEND_TIMEOUT).await;
+            self.failing.send_if_modified(|failing| match &outcome {
+                Ok(_) => failing.remove(&holder),
+                Err(cause) => !cause.contains(CANNOT_GROW) && failing.insert(holder),
+            });
+            match outcome {
                 Ok(synced) => {
                     let synced = Synced { bytes: synced.bytes.min(end), ..synced };
                     self.handle_synced(&holders, holder, &chain, synced);

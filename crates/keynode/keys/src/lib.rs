@@ -16,6 +16,7 @@ mod roster;
 mod service;
 mod tending;
 mod unlabelled;
+mod unlisted;
 mod upkeep;
 
 pub use backup::{

@@ -34,6 +34,7 @@ use tokio::time::{sleep, timeout};
 use crate::ring::{HeldKey, KeyRing};
 use crate::roster::KeyName;
 use crate::tending::STALL;
+use crate::unlisted::ReadAudit;
 
 /// About 100 us of work. A larger call yields between slices, so control's tasks keep running.
 const SLICE: usize = 128;
@@ -53,6 +54,7 @@ struct Inner {
     member: Member,
     ring: KeyRing,
     audit: Audit,
+    reads: ReadAudit,
     /// Large calls get at most half of the runtime's threads.
     large_calls: Semaphore,
     sharers: Mutex<(Option<Revision>, Option<Arc<Sharers>>)>,
@@ -89,8 +91,9 @@ impl KeyService {
         member.add_fence_keeper(Arc::new(CountKeeper(audit.clone())));
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let large_calls = Semaphore::new(threads.div_ceil(2));
-        let sharers = Mutex::default();
-        let service = Self(Arc::new(Inner { member, ring, audit, large_calls, sharers, metrics }));
+        let (sharers, reads) = (Mutex::default(), ReadAudit::new(audit.clone(), member.clone()));
+        let service =
+            Self(Arc::new(Inner { member, ring, audit, reads, large_calls, sharers, metrics }));
         service.serve(&net);
         service
     }
@@ -220,7 +223,13 @@ impl KeyService {
         let keys = self.open_all(&view, &envelopes, path, |_, _, key| key).await?;
         let mut given = &self.0.metrics.unwrapped;
         if let UnwrapPath::Custodian(purpose) = path {
-            self.0.audit.record_releases(caller.node, purpose, releases(&envelopes, &keys)).await?;
+            let releases = releases(&envelopes, &keys);
+            let used = releases.iter().map(|it| (it.tenant, it.version)).collect();
+            let listing = self.0.audit.record_releases(caller.node, purpose, releases);
+            match purpose {
+                Purpose::Read => self.0.reads.record(used, listing).await?,
+                Purpose::Sweep | Purpose::Repair => listing.await?,
+            }
             given = &self.0.metrics.released;
         }
         self.hand_out(caller, path, &envelopes, keys, given)
@@ -246,7 +255,9 @@ impl KeyService {
             let Envelope { tenant, version, chunk, .. } = *envelope;
             Some(((tenant, version), Share { custodian, chunk, read: share.as_ref().ok()?.read }))
         });
-        self.0.audit.record_shares(entries.collect()).await?;
+        let entries = Vec::from_iter(entries);
+        let used = entries.iter().map(|(key, _)| *key).collect();
+        self.0.reads.record(used, self.0.audit.record_shares(entries)).await?;
         if self.sharers(&self.0.member.view()) != sharers {
             return Err(KeyError::unavailable("the voters have just changed"));
         }

@@ -53,15 +53,19 @@ impl Entry {
             to,
             is_last,
             lead,
+            stamps,
         } = self.extent;
         let id = format!("{}-{}-{number}", gateway.0, start.0);
         match self.is_open {
             true => id + OPEN,
             false => {
-                let lead =
-                    if lead.is_zero() { String::new() } else { format!("-{}", lead.as_millis()) };
+                let rest = match (lead.as_millis(), stamps) {
+                    (0, None) => String::new(),
+                    (lead, None) => format!("-{lead}"),
+                    (lead, Some((first, last))) => format!("-{lead}-{}-{}", first.0, last.0),
+                };
                 format!(
-                    "{id}-{batches}-{}-{}-{}-{}{lead}",
+                    "{id}-{batches}-{}-{}-{}-{}{rest}",
                     from.0,
                     to.0,
                     u8::from(is_last),
@@ -72,16 +76,21 @@ impl Entry {
     }
 
     pub fn of_closed(name: &str) -> Option<Self> {
-        let mut numbers: Vec<u64> =
-            name.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
-        let lead = Duration::from_millis(if numbers.len() > 8 { numbers.pop()? } else { 0 });
-        let [gateway, start, number, batches, from, to, is_last, bytes] =
-            numbers.try_into().ok()?;
+        let numbers: Vec<u64> = name.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let (&[gateway, start, number, batches, from, to, is_last, bytes], rest) =
+            numbers.split_first_chunk()?;
+        let (lead, stamps) = match *rest {
+            [] => (0, None),
+            [lead] => (lead, None),
+            [lead, first, last] => (lead, Some((Timestamp(first), Timestamp(last)))),
+            _ => return None,
+        };
+        let (lead, is_last) = (Duration::from_millis(lead), is_last == 1);
         let [gateway, number, batches] =
             [gateway, number, batches].map(|it| u32::try_from(it).ok());
         let id = LogSegmentId { gateway: NodeId(gateway?), start: Start(start), number: number? };
         let (from, to) = (Timestamp(from), Timestamp(to));
-        let extent = Extent { id, batches: batches?, from, to, is_last: is_last == 1, lead };
+        let extent = Extent { id, batches: batches?, from, to, is_last, lead, stamps };
         Some(Self { extent, bytes, is_open: false })
     }
 }

@@ -161,15 +161,21 @@ impl Holder {
 
     fn list(&self, asked: &ListLogSegments) -> Vec<Extent> {
         let &ListLogSegments { after, window, limit, in_sequence } = asked;
-        let mut reached = Timestamp(0);
-        let is_listed = |it: &Extent| {
-            let goes_back = it.from < std::mem::replace(&mut reached, it.to);
-            Some(it.rank(in_sequence)) > after
-                && (window.overlaps(it.from, it.to) || it.is_last || it.id.number == 0 || goes_back)
+        let all = self.entries().into_iter().map(|it| it.extent);
+        let all = Vec::from_iter(all.filter(|it| it.id.gateway != SHEETS));
+        // Those that are not listed pass for a gap, which a step back inside it would widen.
+        let follows_step = |nth: usize| {
+            (1..all.len()).contains(&nth)
+                && (all[nth].from < all[nth - 1].to
+                    || all[nth].end().setback_since(all[nth - 1].end()).is_some())
         };
-        let extents = self.entries().into_iter().map(|it| it.extent);
-        let mut extents =
-            Vec::from_iter(extents.filter(|it| it.id.gateway != SHEETS).filter(is_listed));
+        let is_listed = |&(nth, it): &(usize, &Extent)| {
+            let is_edge = it.is_last || it.id.number == 0;
+            let is_at_step = follows_step(nth) || follows_step(nth + 1);
+            Some(it.rank(in_sequence)) > after
+                && (window.meets(it.from, it.end()) || is_edge || is_at_step)
+        };
+        let mut extents = Vec::from_iter(all.iter().enumerate().filter(is_listed).map(|it| *it.1));
         extents.sort_by_key(|it| it.rank(in_sequence));
         extents.truncate(limit as usize);
         extents
@@ -344,8 +350,9 @@ impl Holder {
     /// Puts a note in place of the tenant's records, which its readers show as a gap.
     pub fn drop_records(&self, id: LogSegmentId, tenant: TenantId) -> io::Result<()> {
         let (extent, mut sections) = self.read(id, |other| other != tenant, true)?;
-        let (time, continues) = (extent.to, Some(extent.from));
-        let note = AccessRecord { time, status: DISPLACED, continues, ..AccessRecord::default() };
+        let (time, stamp, continues) = (extent.to, extent.end().stamp, Some(extent.from));
+        let note =
+            AccessRecord { time, stamp, status: DISPLACED, continues, ..AccessRecord::default() };
         note.append_to(sections.entry(tenant).or_default());
         self.write(extent, sections, false)
     }

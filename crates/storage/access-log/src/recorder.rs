@@ -11,7 +11,8 @@ use futures::future::join_all;
 use keyfall_member::Member;
 use keyfall_net::Net;
 use keyfall_proto::access_log::{
-    AccessRecord, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId, NO_TENANT, OMITTED,
+    AccessRecord, CUT_OFF_LIMIT, Extent, FlushAccessLog, HEARTBEAT, LogSegmentId, Moment,
+    NO_TENANT, OMITTED,
 };
 use keyfall_proto::usage::{Hour, STEP_AHEAD, Traffic};
 use keyfall_proto::view::LEAST_CORRECTION;
@@ -21,10 +22,10 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::MAJORITY;
 use crate::allowance::{Allowances, Refusal};
 use crate::placement::holders;
 use crate::wire::{Sections, StoreBatches, Stored};
+use crate::{COPIES, MAJORITY};
 
 const FLUSH_EVERY: Duration = Duration::from_secs(2);
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,6 +50,8 @@ pub struct Recorder {
     /// Requests that have begun, and have no record yet.
     running: AtomicUsize,
     stream: tokio::sync::Mutex<Option<Segment>>,
+    /// When it last had a lease, or all its holders stored a batch.
+    heard: Mutex<Instant>,
     lost_records: Counter,
     copies: Gauge,
 }
@@ -64,6 +67,8 @@ struct Pending {
     overflowed_at: Option<Timestamp>,
     /// The last date that a record or a batch got.
     last_date: Timestamp,
+    /// The highest stamp that a record or this batch got.
+    stamp: Option<Timestamp>,
     /// The clock's last reading, and when it was taken.
     last_reading: Option<(Timestamp, Instant)>,
     /// The hours in which the clock stepped ahead.
@@ -93,13 +98,19 @@ impl Drop for Download {
     fn drop(&mut self) {
         let (recorder, pending) = (&self.recorder, &mut *self.recorder.pending.lock());
         if let Some((tenant, mut record)) = pending.downloads.remove(&self.number) {
-            let now = pending.date(recorder.member.common_clock());
+            let now = pending.moment(&recorder.member);
             recorder.continue_download(pending, tenant, &mut record, now, MOMENT);
         }
     }
 }
 
 impl Pending {
+    fn moment(&mut self, member: &Member) -> Moment {
+        let Moment { date, stamp } = member.moment();
+        self.stamp = self.stamp.max(stamp);
+        Moment { date: self.date(date), stamp }
+    }
+
     fn date(&mut self, now: Timestamp) -> Timestamp {
         let read_at = Instant::now();
         if let Some((before, at)) = self.last_reading.replace((now, read_at))
@@ -144,6 +155,8 @@ struct Segment {
     sections: Sections,
     bytes: usize,
     began: Instant,
+    /// No stamp has been lower since it began.
+    least_stamp: Timestamp,
     extended: Instant,
     /// How many batches each holder has stored.
     stored: BTreeMap<NodeId, u32>,
@@ -152,12 +165,13 @@ struct Segment {
 }
 
 impl Segment {
-    fn new(id: LogSegmentId, from: Timestamp) -> Self {
+    fn new(id: LogSegmentId, Moment { date: from, stamp }: Moment, member: &Member) -> Self {
         let (sections, bytes, stored, unstored_records) = Default::default();
         let (began, extended) = (Instant::now(), Instant::now());
-        let extent =
-            Extent { id, batches: 0, from, to: from, is_last: false, lead: Duration::ZERO };
-        Self { extent, sections, bytes, began, extended, stored, unstored_records }
+        let (lead, stamps) = (Duration::ZERO, stamp.zip(stamp));
+        let extent = Extent { id, batches: 0, from, to: from, is_last: false, lead, stamps };
+        let least_stamp = member.view().clocks.least_stamp;
+        Self { extent, sections, bytes, began, least_stamp, extended, stored, unstored_records }
     }
 
     fn extend(&mut self, pending: &Pending, now: Timestamp) {
@@ -168,6 +182,11 @@ impl Segment {
         // Each batch ends later than the one before, or a copy that lacks it would show no gap.
         let least = self.extent.to.plus(Duration::from_millis(1)).max(latest);
         self.extent.to = pending.overflowed_at.unwrap_or(now).max(least);
+        if let Some(stamp) = pending.stamp {
+            let at_first = stamp.minus(self.began.elapsed()).max(self.least_stamp);
+            let (first, highest) = self.extent.stamps.unwrap_or((at_first, stamp));
+            self.extent.stamps = Some((first, highest.max(stamp)));
+        }
         self.extent.batches += 1;
         (self.bytes, self.extended) = (self.bytes + pending.bytes, Instant::now());
         self.unstored_records += pending.records;
@@ -184,7 +203,8 @@ impl Recorder {
         registry.register("access_log_copies", help, copies.clone());
         drop(registry);
         let id = LogSegmentId { gateway: member.me(), start: member.start(), number: 0 };
-        let stream = Some(Segment::new(id, Timestamp::now())).into();
+        let from = Moment { date: Timestamp::now(), stamp: None };
+        let stream = Some(Segment::new(id, from, &member)).into();
         let (pending, is_much_pending, running) = Default::default();
         let recorder = Arc::new(Self {
             net: net.clone(),
@@ -196,6 +216,7 @@ impl Recorder {
             is_much_pending,
             running,
             stream,
+            heard: Mutex::new(Instant::now()),
             lost_records,
             copies,
         });
@@ -209,6 +230,11 @@ impl Recorder {
             async { flush?.await.ok()? }
         });
         recorder
+    }
+
+    /// If so, the gateway must not answer: readers may take its gap to have ended.
+    pub fn is_cut_off(&self) -> bool {
+        !self.member.may_serve_clients() && self.heard.lock().elapsed() > CUT_OFF_LIMIT
     }
 
     /// Call [`Self::record`], or one of the two methods after it, once for each of these.
@@ -266,7 +292,7 @@ impl Recorder {
 
     fn end_request(&self, pending: &mut Pending, tenant: TenantId, record: &mut AccessRecord) {
         // Under the lock, so that no batch claims a time whose records it lacks.
-        record.time = pending.date(self.member.common_clock());
+        Moment { date: record.time, stamp: record.stamp } = pending.moment(&self.member);
         self.running.fetch_sub(1, SeqCst);
         self.add(pending, tenant, record);
     }
@@ -274,7 +300,7 @@ impl Recorder {
     /// Gives a further record to each running download whose last is as old as `age`.
     fn continue_downloads(&self, age: Duration) {
         let pending = &mut *self.pending.lock();
-        let now = pending.date(self.member.common_clock());
+        let now = pending.moment(&self.member);
         let mut downloads = std::mem::take(&mut pending.downloads);
         for (tenant, record) in downloads.values_mut() {
             self.continue_download(pending, *tenant, record, now, age);
@@ -287,11 +313,12 @@ impl Recorder {
         pending: &mut Pending,
         tenant: TenantId,
         last: &mut AccessRecord,
-        now: Timestamp,
+        now: Moment,
         age: Duration,
     ) {
-        if now.since(last.time) >= age {
-            (last.continues, last.time) = (Some(last.time), now);
+        let by_stamps = now.stamp.zip(last.stamp).map(|(now, then)| now.since(then));
+        if now.date.since(last.time) >= age || by_stamps >= Some(age) {
+            (last.continues, last.time, last.stamp) = (Some(last.time), now.date, now.stamp);
             self.add(pending, tenant, last);
         }
     }
@@ -322,11 +349,14 @@ impl Recorder {
     pub(crate) async fn flush(&self, ends_stream: bool) -> Option<Extent> {
         let mut stream = self.stream.lock().await;
         let has_lease = self.member.has_lease();
+        if self.member.may_serve_clients() {
+            *self.heard.lock() = Instant::now();
+        }
         let is_first =
             stream.as_ref().is_some_and(|it| (it.extent.id.number, it.extent.batches) == (0, 0));
         let (pending, now, is_idle) = {
             let mut pending = self.pending.lock();
-            let now = pending.date(self.member.common_clock());
+            let now = pending.moment(&self.member).date;
             pending.note_omissions();
             let mut usage = std::mem::take(&mut pending.usage);
             // The first lease may correct a clock by which nothing was counted.
@@ -390,7 +420,8 @@ impl Recorder {
         // Where dates repeat, only a missing number shows that records were lost.
         let hides_loss = segment.unstored_records > 0 && from < segment.extent.to;
         let number = id.number + u32::from(batches > 0) + u32::from(hides_loss);
-        *segment = Segment::new(LogSegmentId { number, ..id }, from);
+        let from = Moment { date: from, ..segment.extent.end() };
+        *segment = Segment::new(LogSegmentId { number, ..id }, from, &self.member);
     }
 
     /// Returns how many nodes have all of the segment.
@@ -405,7 +436,9 @@ impl Recorder {
         // Every holder would refuse an evicted node. The segment waits in memory for its return.
         nodes.retain(|node| segment.stored.get(node) != Some(&batches) && !view.is_evicted(me));
         let sends = nodes.iter().map(|node| self.send_to(*node, segment, latest.clone()));
+        let began = Instant::now();
         let outcomes = join_all(sends).await;
+        let has_sent = !outcomes.is_empty();
         for (node, outcome) in nodes.into_iter().zip(outcomes) {
             match outcome {
                 Ok(()) => _ = segment.stored.insert(node, batches),
@@ -414,6 +447,10 @@ impl Recorder {
         }
         let copies = segment.stored.values().filter(|stored| **stored == batches).count();
         segment.unstored_records *= u64::from(copies == 0);
+        // A peer that is cut off along with this node is not enough.
+        if has_sent && copies >= view.gateways().take(COPIES).count() {
+            *self.heard.lock() = began;
+        }
         self.copies.set(copies as i64);
         copies
     }

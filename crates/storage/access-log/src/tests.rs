@@ -19,7 +19,7 @@ use crate::{AccessLog, Refusal};
 const GATEWAY: NodeId = NodeId(1);
 const ACME: TenantId = TenantId(7);
 const GLOBEX: TenantId = TenantId(8);
-const ALWAYS: Window = Window { since: Timestamp(0), until: Timestamp(u64::MAX) };
+const ALWAYS: Window = Window::between(Timestamp(0), Timestamp(u64::MAX));
 const LONG: Duration = Duration::from_secs(30);
 
 fn filter(tenant: TenantId, window: Window) -> AccessFilter {
@@ -559,7 +559,7 @@ async fn a_download_is_listed_once_since_any_time_before_its_end() {
     for (since, count) in [(Timestamp(0), 1), (early, 1), (late, 1), (a_while_later(), 0)] {
         assert_eq!(rig.listed_since(since).await.len(), count, "{since}");
     }
-    let moment = filter(ACME, Window { since: late, until: late });
+    let moment = filter(ACME, Window::between(late, late));
     assert_eq!(rig.records(GATEWAY, moment).await.len(), 1, "it ran through that window");
 }
 
@@ -636,7 +636,7 @@ async fn a_sheet_reaches_its_holders_and_stays_for_13_months_however_full_the_lo
     let [expired, kept] = [402, 397].map(|days| {
         let to = Timestamp::now().minus(Duration::from_hours(days * 24));
         let (id, from) = (Hour::of(to).sheet_id(), Hour::of(to).start());
-        Extent { id, batches: 1, from, to, is_last: true, lead: Duration::ZERO }
+        Extent { id, batches: 1, from, to, is_last: true, lead: Duration::ZERO, stamps: None }
     });
     let mut due = holders(&rig.view, SHEETS, |_| true);
     let other = *rig.nodes.keys().find(|node| !due.contains(node)).unwrap();

@@ -142,7 +142,7 @@ async fn follow(
 async fn order(api: &Api, args: &Args) -> Result<Vec<KeyChange>> {
     let tenants = &args.tenants;
     let incident =
-        Incident { reason: args.reason.clone(), leaked_at: args.leaked_at, cluster_behind: None };
+        Incident { reason: args.reason.clone(), leaked_at: args.leaked_at, ..Incident::default() };
     let start = |api, which, again| start_for(api, which, again, &incident, args.deadline);
     if args.attach {
         return attach(api, tenants.which()).await;

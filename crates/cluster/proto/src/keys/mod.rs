@@ -313,6 +313,15 @@ pub struct MustEraseKeys {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OtherKeysFolder;
 
+/// From a key node whose audit cannot list the reads under this revoked version. Once control has
+/// recorded that, the node may serve them for [`Self::LASTS`] from when it asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllowUnlistedReads(pub TenantId, pub KeyVersion);
+
+impl AllowUnlistedReads {
+    pub const LASTS: std::time::Duration = std::time::Duration::from_mins(5);
+}
+
 /// The asked key node draws a new root key, seals its key files under it and erases the old ones.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RotateRootKey;
@@ -340,6 +349,7 @@ requests! {
     MayHaveForgottenKeys => ControlResult<bool>, "control.may-have-forgotten-keys", Consensus, [Key], OPEN_TO_EVICTED;
     MustEraseKeys => ControlResult<bool>, "control.must-erase-keys", Consensus, [Key], OPEN_TO_EVICTED;
     OtherKeysFolder => ControlResult<()>, "control.other-keys-folder", Foreground, [Key];
+    AllowUnlistedReads => ControlResult<()>, "control.allow-unlisted-reads", Foreground, [Key];
     NodeSealingKey => Result<KeyMaterial, KeyError>, "keys.sealing-key", Foreground, [Storage], OPEN_TO_EVICTED;
     ReportKnownKeys => ControlResult<Revision>, "control.known-keys", Foreground, [Storage];
     FindFingerprints => ControlResult<Vec<Option<Fingerprint>>>, "control.fingerprints", Foreground, [Storage], OPEN_TO_EVICTED;

@@ -25,6 +25,10 @@ pub struct Incident {
     /// How far the cluster's clock was behind the operator's, by which the leak is dated.
     #[serde(default, with = "keyfall_types::since_v7")]
     pub cluster_behind: Option<Duration>,
+    /// The steady clock, less the leak's age by the operator's clock. It can only have missed time
+    /// since the leak, so this errs towards earlier.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub leak_stamp: Option<Timestamp>,
 }
 
 impl Incident {
@@ -32,6 +36,10 @@ impl Incident {
     pub fn compare_clocks(&mut self, of_operator: Option<Timestamp>, of_cluster: Timestamp) {
         let behind = |leak: Timestamp| leak.max(of_operator.unwrap_or(leak)).since(of_cluster);
         self.cluster_behind = self.leaked_at.map(behind).filter(|it| *it > TOLERATED_LEAD);
+    }
+
+    pub fn stamp_leak(&mut self, now: Timestamp, steady: Timestamp) {
+        self.leak_stamp = self.leaked_at.map(|leak| steady.minus(now.since(leak)));
     }
 
     /// The earliest date that the cluster may have given to a read after the leak. The margin covers

@@ -5,12 +5,15 @@
 //! which. So each credential is judged as the clocks stood when it was made: no step back revives an
 //! old one, and no old error shortens a new one.
 
+mod steps;
+
 use std::time::Duration;
 
-use keyfall_types::{JobId, TenantId, Timestamp};
+use keyfall_types::{FormatVersion, JobId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterView, Tenant};
+pub use self::steps::ClockStep;
+use super::ClusterView;
 
 /// A smaller change of the lead may be only the delay of a message.
 const LEAST_STEP: Duration = Duration::from_secs(1);
@@ -19,10 +22,6 @@ const SETTLES_AFTER: Duration = Duration::from_mins(15);
 /// Control notes a lap a moment after it has begun, and a client's clock may be a little behind.
 const LAP_MARGIN: Duration = Duration::from_secs(10);
 const MOST_LAPS: usize = 16;
-const MOST_SETBACKS: usize = 16;
-/// A gap that ends longer before a step back lacks only requests from before that step. An idle
-/// gateway stores a batch each minute, and a gap begins [`LEAST_CORRECTION`] before the last.
-const GAP_REACH: Duration = Duration::from_mins(2);
 /// The start of 2025. A clock that shows less has been reset, as by a flat battery.
 const EARLIEST_TRUE_TIME: Timestamp = Timestamp(1_735_689_600_000);
 /// A smaller step of most nodes' clocks may be only the delay of their renewals.
@@ -40,19 +39,9 @@ pub struct ClockHistory {
     /// objects by then, since a date that comes twice does not tell which came first.
     #[serde(default, with = "keyfall_types::since_v7")]
     setbacks: Vec<(ClockStep, JobId)>,
-}
-
-/// Most storage nodes' clocks went from one time to another at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClockStep {
-    from: Timestamp,
-    to: Timestamp,
-}
-
-impl ClockStep {
-    pub fn between(from: Timestamp, to: Timestamp) -> Option<Self> {
-        (from.since(to).max(to.since(from)) >= LEAST_CORRECTION).then_some(Self { from, to })
-    }
+    /// The stamp of the latest revocation.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub least_stamp: Timestamp,
 }
 
 /// What the wall clocks showed between two of their steps back.
@@ -125,56 +114,6 @@ impl ClockHistory {
         has_changed.then_some(if lead > LEAST_STEP { lead } else { Duration::ZERO })
     }
 
-    pub fn note_step(&mut self, ClockStep { from, to }: ClockStep) {
-        let earlier = self.advance.map_or(Duration::ZERO, |it| it.to.since(it.from));
-        self.advance = ClockStep::between(from.minus(earlier), to).filter(|it| it.from < it.to);
-    }
-
-    pub fn note_setback(&mut self, step: ClockStep, last_job: JobId) {
-        self.setbacks.extend((step.to < step.from).then_some((step, last_job)));
-        self.setbacks.drain(..self.setbacks.len().saturating_sub(MOST_SETBACKS));
-    }
-
-    /// A restored control learns of the steps back that came after its backup.
-    pub fn take_setbacks(&mut self, later: &Self) {
-        let own = std::mem::replace(&mut self.setbacks, later.setbacks.clone());
-        for (step, last_job) in own.into_iter().filter(|it| !later.setbacks.contains(it)) {
-            self.note_setback(step, last_job);
-        }
-    }
-
-    /// Where a gap between these dates must begin. If the clocks went back meanwhile, the records
-    /// that it lacks may have earlier ones.
-    pub fn start_of_gap(&self, from: Timestamp, to: Timestamp) -> Timestamp {
-        self.setbacks.iter().fold(from, |date, (step, _)| {
-            let is_near = date <= step.from && step.from.minus(GAP_REACH) <= to;
-            if is_near { date.min(step.to.minus(LEAST_CORRECTION)) } else { date }
-        })
-    }
-
-    /// A gap after a batch that is later than this begins after `date`.
-    pub fn last_batch_of_gap_by(&self, date: Timestamp) -> Timestamp {
-        let undo = |date: Timestamp, (step, _): &(ClockStep, JobId)| {
-            if step.to.minus(LEAST_CORRECTION) <= date { date.max(step.from) } else { date }
-        };
-        self.setbacks.iter().rev().fold(date, undo).plus(LEAST_CORRECTION)
-    }
-
-    /// The earliest date that the nodes may have given to what happened at the true `time`.
-    /// A step ahead may have been a correction, and all dates before it were then behind.
-    fn earliest_date_of(&self, time: Timestamp) -> Timestamp {
-        let later_step = self.advance.filter(|step| time <= step.to.plus(LAP_MARGIN));
-        later_step.map_or(time, |step| time.minus(step.to.since(step.from) + LAP_MARGIN))
-    }
-
-    /// The earliest date that the nodes may have given to what followed `date`, which is of `job`.
-    fn earliest_date_after(&self, date: Timestamp, job: JobId) -> Timestamp {
-        self.setbacks.iter().fold(date, |date, (step, last_job)| {
-            let is_later = job <= *last_job && date <= step.from.plus(LEAST_CORRECTION);
-            if is_later { date.min(step.to.minus(LEAST_CORRECTION)) } else { date }
-        })
-    }
-
     pub fn note_lead(&mut self, lead: Duration, least_time: Timestamp) {
         let mut lap = Lap { from: least_time.minus(lead), until: None, lead };
         if let Some(undone) = self.laps.iter().position(|earlier| earlier.lead >= lead) {
@@ -191,31 +130,12 @@ impl ClockHistory {
 }
 
 impl ClusterView {
-    /// The earliest date that the cluster may have given to a read after `since`, which is the start
-    /// of one of the tenant's lists of exposed objects.
-    pub fn earliest_date_of_reads(&self, tenant: TenantId, since: Timestamp) -> Timestamp {
-        let tenant = &self.tenants[&tenant];
-        let incidents =
-            tenant.history.values().filter_map(|it| it.revoked.as_ref()?.incident.as_deref());
-        let dates =
-            incidents.filter(|it| it.leaked_at >= Some(since)).filter_map(|it| it.earliest_date());
-        let if_behind = self.clocks.earliest_date_of(dates.fold(since, Timestamp::min));
-        let job = tenant.oldest_list_since(since);
-        job.map_or(if_behind, |job| if_behind.min(self.clocks.earliest_date_after(since, job)))
-    }
-}
-
-impl Tenant {
-    /// The job of the oldest list that may start at `since`.
-    fn oldest_list_since(&self, since: Timestamp) -> Option<JobId> {
-        let newest = self.exposure.as_ref()?;
-        let of_newest =
-            self.history.values().filter(|it| it.job.is_none_or(|job| job >= newest.job));
-        let is_newest = of_newest.filter_map(|it| it.revoked.as_ref()).any(|act| {
-            act.leak_reported_at.unwrap_or(act.time) == since
-                || act.incident.as_ref().is_some_and(|it| it.leaked_at == Some(since))
-        });
-        Some(if is_newest { newest.job } else { newest.oldest_kept() })
+    /// What puts a request and a leak in order, whatever the wall clocks do. `None` before format 8.
+    ///
+    /// A node's reading of the `steady` clock is a little old, and a restore can set that clock back.
+    /// But no node serves without the view of the latest revocation, so no later stamp is below its.
+    pub fn stamp(&self, steady: Timestamp) -> Option<Timestamp> {
+        (self.format >= FormatVersion::V8).then(|| steady.max(self.clocks.least_stamp))
     }
 }
 
@@ -242,19 +162,6 @@ mod tests {
     fn a_time_that_comes_twice_is_judged_as_at_its_first_coming() {
         let leads = [95, 101, 103].map(|hour| stepped_back().lead_at(at(hour)).unwrap());
         assert_eq!(leads, [HOUR * 8, Duration::ZERO, HOUR * 8]);
-    }
-
-    #[test]
-    fn dates_before_a_step_ahead_may_be_behind_until_it_is_undone() {
-        let mut history = ClockHistory::default();
-        let mut after_step = |from, to| {
-            history.note_step(ClockStep::between(at(from), at(to)).unwrap());
-            [50, 200].map(|hour| history.earliest_date_of(at(hour)))
-        };
-        assert_eq!(after_step(100, 103), [at(47).minus(LAP_MARGIN), at(200)]);
-        assert_eq!(after_step(110, 112), [at(45).minus(LAP_MARGIN), at(200)]);
-        assert_eq!(after_step(120, 114), [at(50), at(200)]);
-        assert_eq!(after_step(130, 136), [at(44).minus(LAP_MARGIN), at(200)]);
     }
 
     #[test]

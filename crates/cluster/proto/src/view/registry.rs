@@ -23,6 +23,9 @@ pub struct Act {
     /// Of a revocation that was routine: when a leak of the version was reported.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub leak_reported_at: Option<Timestamp>,
+    /// Of a revocation, or else of that report: its [stamp](ClusterView::stamp).
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub stamp: Option<Timestamp>,
 }
 
 /// What a certificate says of a key version's past. A field is `None` if a restore has lost it.
@@ -43,6 +46,9 @@ pub struct KeyHistory {
     /// Its revocation counts for the time from which the tenant's newest list marks reads.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub is_exposing: bool,
+    /// From when to when the audit may not list each read under it.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub unlisted_reads: Vec<(Timestamp, Timestamp)>,
 }
 
 /// What is left of a destroyed key version.

@@ -82,18 +82,31 @@ pub async fn of_strangers(
 pub async fn versions_read(
     caller: Caller,
     Path(name): Path<String>,
-    Query(mut search): Query<Search>,
+    Query(search): Query<Search>,
 ) -> Answer<ReadIds> {
     let tenant = live_tenant(&caller, name).await?;
-    let since = search.since.unwrap_or_default();
-    search.since = Some(caller.member()?.view().earliest_date_of_reads(tenant, since));
-    let read = |record: AccessRecord| Some((record.time, record.version_read()?));
-    let Page { items, gaps, next, .. } = page(&caller, tenant, search, DIGESTS, read).await?;
-    let ids = items.iter().filter(|(time, _)| *time >= since).flat_map(|(_, id)| *id).collect();
-    // Such a read came before `since` or after it, as the clocks were right or wrong.
-    let has_doubtful_read = items.iter().any(|(time, _)| *time < since);
-    let has_gaps = has_doubtful_read || gaps.iter().any(|gap| !gap.only_refusals);
-    Ok(Json(ReadIds { ids: Base64(ids), has_gaps, next }))
+    let (mut scope, since) = (Scope::new(&caller, tenant, &search).await?, search.since);
+    let since = since.unwrap_or_default();
+    let leaks = scope.bounds.leaks.iter().filter(|(date, _)| *date == since);
+    let leaks = Vec::from_iter(leaks.map(|(_, stamps)| *stamps));
+    scope.window.or_stamped_since = leaks.iter().map(|it| it.earliest()).min();
+    scope.window.since = caller.member()?.view().earliest_date_of_reads(tenant, since);
+    // Whatever has no stamp is in the window only if its date may be wrong.
+    let may_count = |it: Moment| {
+        it.stamp.is_none()
+            || it.date >= since
+            || leaks.iter().any(|leak| leak.may_precede(since, it))
+    };
+    let read = |record: AccessRecord| Some((record.moment(), record.version_read()?));
+    let Page { items, gaps, next, .. } = page(&caller, scope, search, DIGESTS, read).await?;
+    let (mut ids, mut doubtful) = (Vec::new(), Vec::new());
+    for (moment, id) in items.into_iter().filter(|(moment, _)| may_count(*moment)) {
+        if moment.date >= since { &mut ids } else { &mut doubtful }.extend(id);
+    }
+    let lacks_reads = gaps.iter().any(|(gap, end)| !gap.only_refusals && may_count(*end));
+    let has_gaps = lacks_reads || !doubtful.is_empty();
+    let only_doubtful = (has_gaps && !lacks_reads).then_some(Base64(doubtful));
+    Ok(Json(ReadIds { ids: Base64(ids), has_gaps, only_doubtful, next }))
 }
 
 async fn live_tenant(caller: &Caller, name: String) -> Result<TenantId, ApiError> {
@@ -111,9 +124,13 @@ async fn records(caller: &Caller, tenant: TenantId, search: Search) -> Result<Re
     // A tenant's slow readers must not keep operators from the log.
     static UNSENT: [Semaphore; 2] = [const { Semaphore::const_new(UNSENT_BYTES) }; 2];
     let unsent = &UNSENT[usize::from(caller.grant.tenant.is_some())];
-    let listed = |record: AccessRecord| (record.status != COPYING).then_some(record);
+    let listed = |record: AccessRecord| {
+        (record.status != COPYING).then_some(AccessRecord { stamp: None, ..record })
+    };
+    let scope = Scope::new(caller, tenant, &search).await?;
     let Page { items: mut records, gaps, next, turn } =
-        page(caller, tenant, search, RECORDS, listed).await?;
+        page(caller, scope, search, RECORDS, listed).await?;
+    let gaps = gaps.into_iter().map(|(gap, _)| gap).collect();
     // Leases share this runtime.
     let written = tokio::task::spawn_blocking(move || {
         let _turn = turn;
@@ -140,9 +157,33 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
+/// The part of the log that a page is of.
+struct Scope {
+    tenant: TenantId,
+    window: Window,
+    bounds: LogBounds,
+    turn: SemaphorePermit<'static>,
+}
+
+impl Scope {
+    async fn new(caller: &Caller, tenant: TenantId, search: &Search) -> Result<Self, ApiError> {
+        /// Each may hold some tens of MB.
+        static PAGES: Semaphore = Semaphore::const_new(4);
+        let until = search.until.unwrap_or(Timestamp(u64::MAX));
+        let window = Window::between(search.since.unwrap_or_default(), until);
+        if window.since > window.until {
+            return Err(ApiError::new(ErrorCode::Invalid, "`since` is after `until`"));
+        }
+        let turn = PAGES.acquire().await.expect("it is never closed");
+        let Json(bounds) = caller.control(GetLogBounds(tenant)).await?;
+        Ok(Self { tenant, window, bounds, turn })
+    }
+}
+
 struct Page<T> {
     items: Vec<T>,
-    gaps: Vec<LogGap>,
+    /// Each with its end.
+    gaps: Vec<(LogGap, Moment)>,
     next: Option<String>,
     turn: SemaphorePermit<'static>,
 }
@@ -176,22 +217,14 @@ struct Holders<'a> {
 /// What `pick` makes of the next records.
 async fn page<T: Send + 'static>(
     caller: &Caller,
-    tenant: TenantId,
+    Scope { tenant, window, bounds, turn }: Scope,
     search: Search,
     size: PageSize,
     pick: fn(AccessRecord) -> Option<T>,
 ) -> Result<Page<T>, ApiError> {
-    /// Each may hold some tens of MB.
-    static PAGES: Semaphore = Semaphore::const_new(4);
-    let Search { since, until, access_key, bucket, prefix, cursor } = search;
-    let window =
-        Window { since: since.unwrap_or_default(), until: until.unwrap_or(Timestamp(u64::MAX)) };
+    let Search { access_key, bucket, prefix, cursor, .. } = search;
+    let LogBounds { gateways, former_keys, .. } = bounds;
     let invalid = |why| ApiError::new(ErrorCode::Invalid, why);
-    if window.since > window.until {
-        return Err(invalid("`since` is after `until`"));
-    }
-    let turn = PAGES.acquire().await.expect("it is never closed");
-    let Json(LogBounds { gateways, former_keys }) = caller.control(GetLogBounds(tenant)).await?;
     let (net, view) = (&caller.node.net, caller.member()?.view());
     let mut cursor = match cursor.is_empty() {
         true => begin(net, caller.member()?, gateways, window).await,
@@ -247,18 +280,15 @@ async fn page<T: Send + 'static>(
     cursor.timed_out = holders.timed_out.into_inner();
     let is_last = taken == segments.len() && segments.len() < SEGMENTS_PER_PAGE;
     gaps.extend(cursor.finish().filter(|_| is_last));
-    gaps.iter_mut().for_each(|Gap(_, from, to)| *from = view.clocks.start_of_gap(*from, *to));
+    gaps.iter_mut().for_each(|gap| gap.from = view.clocks.start_of_gap(gap.from, gap.to));
     gaps.extend(Gap::joined(displaced));
     let refusals = cursor.refusals().filter(|_| is_last).chain(Gap::joined(omissions));
     let refusals = refusals.map(|gap| (gap, true));
     let name = |id| view.nodes.get(&id).map_or_else(|| format!("node {id}"), |it| it.name.clone());
     let gaps = (gaps.into_iter().map(|gap| (gap, false)).chain(refusals))
-        .filter(|&(Gap(_, from, to), _)| window.searched().overlaps(from, to))
-        .map(|(Gap(id, from, to), only_refusals)| LogGap {
-            node: name(id),
-            from,
-            to,
-            only_refusals,
+        .filter(|(gap, _)| window.searched().meets(gap.from, Moment { date: gap.to, ..gap.end }))
+        .map(|(Gap { gateway, from, to, end }, only_refusals)| {
+            (LogGap { node: name(gateway), from, to, only_refusals }, end)
         })
         .collect();
     Ok(Page { items, gaps, next: (!is_last).then(|| cursor.encode()), turn })
@@ -277,7 +307,8 @@ async fn begin(net: &Net, member: &Member, gateways: Vec<GatewayLife>, window: W
     let flushes = join_all(Vec::from_iter(gateways.into_iter().map(flush))).await;
     // A silent gateway's gap lasts until now, and this node's clock may be behind with nobody to say so.
     let least = member.least_time().zip(view.clocks.lead()).map(|(time, lead)| time.minus(lead));
-    let now = member.common_clock().max(least.unwrap_or_default()).max(window.since);
+    let mut now = member.moment();
+    now.date = now.date.max(least.unwrap_or_default()).max(window.since);
     flushes.into_iter().for_each(|(life, flushed)| cursor.add(life, flushed, now));
     cursor
 }
@@ -333,7 +364,7 @@ async fn read<T: Send + 'static>(
     filter: &AccessFilter,
     pick: fn(AccessRecord) -> Option<T>,
 ) -> Result<Found<T>, Unread> {
-    let (extent, bytes) = if filter.window.searched().overlaps(extent.from, extent.to) {
+    let (extent, bytes) = if filter.window.searched().meets(extent.from, extent.end()) {
         if !view.is_fit(node) && timed_out.lock().contains(&node) {
             return Err(Unread::Missing);
         }
@@ -356,7 +387,8 @@ async fn read<T: Send + 'static>(
         let (mut items, mut omissions, mut displaced) = (Vec::new(), Vec::new(), None);
         for decoded in AccessRecord::all_in(&bytes) {
             let record = decoded.ok()?.0;
-            let gap = record.continues.map(|from| Gap(extent.id.gateway, from, record.time));
+            let gap =
+                record.continues.map(|from| Gap::new(extent.id.gateway, from, record.moment()));
             match record.status {
                 OMITTED => omissions.push(gap?),
                 DISPLACED => displaced = Some(gap?),

@@ -187,7 +187,8 @@ pub async fn chunks_read(
     let tenant = tenant_id(&caller, name).await?;
     let page = caller.keys(ListReadChunks { tenant, since, cursor }, LIST_TIMEOUT).await?;
     let ids = Base64(page.chunks.iter().flat_map(|chunk| chunk.0).collect());
-    Ok(Json(ReadIds { ids, has_gaps: false, next: page.next.map(|next| next.to_string()) }))
+    let next = page.next.map(|next| next.to_string());
+    Ok(Json(ReadIds { ids, has_gaps: false, only_doubtful: None, next }))
 }
 
 fn audit_page(

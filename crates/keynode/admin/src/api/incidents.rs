@@ -49,9 +49,14 @@ pub async fn open(
 ) -> Answer<IncidentReport> {
     let NewIncident { stolen, name, reason, leaked_at } = body;
     let (member, mut cause) =
-        (caller.member()?, Incident { reason, leaked_at, cluster_behind: None });
-    date_incident(&mut cause, callers_clock(&headers), member.common_clock())
-        .map_err(|why| ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was done")))?;
+        (caller.member()?, Incident { reason, leaked_at, ..Incident::default() });
+    date_incident(
+        &mut cause,
+        callers_clock(&headers),
+        member.common_clock(),
+        member.steady_estimate(),
+    )
+    .map_err(|why| ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was done")))?;
     if stolen == StolenKind::KeyNode {
         // A token that came by a delivery may have been sent to the stolen node alone.
         for name in caller.admins.names() {

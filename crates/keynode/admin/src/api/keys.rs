@@ -119,12 +119,14 @@ pub async fn reprotect(
         })?;
         caller.order.time_allowed = Some(time);
     }
-    let mut incident = Incident { reason, leaked_at, cluster_behind: None };
+    let mut incident = Incident { reason, leaked_at, ..Incident::default() };
     if incident != Incident::default() {
         let (member, date) = (caller.member()?, callers_clock(&headers));
         let checked = match attach {
             true => Err("`attach` records no reason, and no time of a leak".into()),
-            false => date_incident(&mut incident, date, member.common_clock()),
+            false => {
+                date_incident(&mut incident, date, member.common_clock(), member.steady_estimate())
+            }
         };
         checked.map_err(|why| {
             ApiError::new(ErrorCode::Invalid, format!("{why}; nothing was revoked"))
@@ -234,8 +236,10 @@ pub(super) fn date_incident(
     incident: &mut Incident,
     of_caller: Option<Timestamp>,
     of_cluster: Timestamp,
+    steady: Option<Timestamp>,
 ) -> Result<(), String> {
     incident.compare_clocks(of_caller, of_cluster);
+    incident.stamp_leak(of_caller.unwrap_or(of_cluster), steady.unwrap_or_default());
     incident.check(Timestamp::now().max(of_caller.unwrap_or_default()))
 }
 
@@ -265,7 +269,7 @@ mod tests {
     fn a_leak_far_ahead_of_the_cluster_is_taken_and_the_difference_is_recorded() {
         let (now, behind) = (Timestamp::now(), Duration::from_hours(1));
         let mut incident = Incident { leaked_at: Some(now.plus(behind)), ..Incident::default() };
-        date_incident(&mut incident, Some(now.plus(behind)), now).unwrap();
+        date_incident(&mut incident, Some(now.plus(behind)), now, None).unwrap();
         assert_eq!(incident.cluster_behind, Some(behind));
     }
 }

@@ -46,6 +46,9 @@ pub struct ReadIds {
     pub ids: Base64,
     /// The access log may lack some reads.
     pub has_gaps: bool,
+    /// If so, and it can name them all. Their dates are before the leak, but may be wrong.
+    #[serde(default)]
+    pub only_doubtful: Option<Base64>,
     /// The next page's cursor. A page may be empty, and not the last.
     pub next: Option<String>,
 }

@@ -104,7 +104,7 @@ mod tests {
 
         fn end_segment(&mut self, from: Timestamp, tenant: TenantId) {
             let (id, to, lead) = (self.id, self.now(), Duration::ZERO);
-            let extent = Extent { id, batches: 1, from, to, is_last: false, lead };
+            let extent = Extent { id, batches: 1, from, to, is_last: false, lead, stamps: None };
             self.steps.note(extent, &[((Hour::of(from), tenant), Traffic::NONE)]);
             self.id.number += 1;
         }

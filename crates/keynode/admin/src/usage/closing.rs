@@ -87,7 +87,7 @@ impl Sheets<'_> {
         let (id, from) = (hour.sheet_id(), hour.start());
         let seen = self.copies.get(&hour).map_or(0, |copies| copies[0].0.batches);
         let batches = (self.now.since(from).as_secs() as u32).max(seen + 1);
-        Extent { id, batches, from, to: date, is_last: false, lead: Duration::ZERO }
+        Extent { id, batches, from, to: date, is_last: false, lead: Duration::ZERO, stamps: None }
     }
 
     async fn store(&self, extent: Extent, sheet: &Sheet) -> ControlResult<()> {

@@ -8,7 +8,8 @@ use keyfall_disk::Format;
 use keyfall_net::Peer;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::keys::{
-    KeyHolder, MayHaveForgottenKeys, MustEraseKeys, OtherKeysFolder, PrepareKeys, ReportKnownKeys,
+    AllowUnlistedReads, KeyHolder, MayHaveForgottenKeys, MustEraseKeys, OtherKeysFolder,
+    PrepareKeys, ReportKnownKeys,
 };
 use keyfall_proto::operator::{
     ArchiveAudit, Changes, CheckCurrent, FindKey, ListArchived, ListBackups, Order,
@@ -55,6 +56,11 @@ impl Service {
         });
         self.handle_relayed(|service, peer, OtherKeysFolder| async move {
             service.commit(Command::Keys(KeyCommand::OtherKeysFolder(peer.node))).await
+        });
+        self.handle_relayed(|service, _, AllowUnlistedReads(tenant, version)| async move {
+            service.check_leader().await?;
+            service.replica.with(|state| state.keys.check_unlisted_reads(&state.view))?;
+            service.commit(Command::Keys(KeyCommand::UnlistedReads((tenant, version)))).await
         });
         self.handle(|service, _, SignCertificate { serial }| async move {
             let is_issued = |state: &State| {

@@ -252,7 +252,8 @@ impl Service {
                 });
             }
             self.note_clock_lead(&clocks, &serving, &voters).await;
-            if let Some(step) = clocks.step(&serving) {
+            let has_stamps = self.replica.with(|state| state.view.stamp(Timestamp(0)).is_some());
+            if !has_stamps && let Some(step) = clocks.step(&serving) {
                 _ = self.propose(Command::ClockStep(step)).await;
             }
         }

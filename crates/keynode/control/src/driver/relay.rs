@@ -8,7 +8,7 @@ use keyfall_proto::control::{
     CatalogsErased, ControlError, ControlResult, DiskErased, FindHolders, GroupFilled,
     IsAllRewritten, IsAllSafe, PlaceRange, ReportRanges, ReportSurveys, SpendCleanStop,
 };
-use keyfall_proto::keys::{FindFingerprints, OtherKeysFolder};
+use keyfall_proto::keys::{AllowUnlistedReads, FindFingerprints, OtherKeysFolder};
 use keyfall_proto::lease::{PinHost, Register, Registered, StopCleanly};
 use keyfall_proto::operator::{RecordLifecycleChange, RecordLockChange, RecordLockRelease};
 use keyfall_types::{Fingerprint, NodeId};
@@ -31,6 +31,7 @@ requests! {
     Relayed<CatalogsErased> => ControlResult<()>, "control.relayed-catalogs-erased", Foreground, [Key];
     Relayed<DiskErased> => ControlResult<()>, "control.relayed-disk-erased", Foreground, [Key];
     Relayed<OtherKeysFolder> => ControlResult<()>, "control.relayed-other-keys-folder", Foreground, [Key];
+    Relayed<AllowUnlistedReads> => ControlResult<()>, "control.relayed-allow-unlisted-reads", Foreground, [Key];
     Relayed<ReportRanges> => ControlResult<()>, "control.relayed-ranges", Foreground, [Key];
     Relayed<ReportSurveys> => ControlResult<()>, "control.relayed-surveys", Foreground, [Key];
     Relayed<FindFingerprints> => ControlResult<Vec<Option<Fingerprint>>>, "control.relayed-fingerprints", Foreground, [Key];

@@ -135,6 +135,7 @@ pub fn certificate(state: &State, serial: u64) -> Option<Certificate> {
             .chain(stolen_backups)
             .chain(backups)
             .chain(facts.versions.iter().filter_map(|it| undated(state, facts.tenant, *it)))
+            .chain(facts.versions.iter().flat_map(|it| unlisted_reads(state, facts.tenant, *it)))
             .chain(state.recovery.may_lack_nodes_at(serial).then(|| UNLISTED_NODES.into()))
             .chain(issued.excepts_forgotten_disks.then(|| FORGOTTEN_DISKS.into()))
             .chain(NEVER_SCANNED.map(String::from))
@@ -174,6 +175,18 @@ fn destroyed_version(state: &State, tenant: TenantId, version: KeyVersion) -> De
         destruction_ordered_at: ordered.time,
         destruction_ordered_by: ordered.actor,
     }
+}
+
+fn unlisted_reads(state: &State, tenant: TenantId, version: KeyVersion) -> Vec<String> {
+    let record = &state.keys.tenants()[&tenant].versions[&version];
+    let worded = record.unlisted_reads.iter().map(|&(from, to)| {
+        let to = record.destroyed_at.filter(|at| (from..to).contains(at)).unwrap_or(to);
+        format!(
+            "Clients' reads under version {version} from {from} until {to} at the latest. The audit \
+             could not be written, and may not list them singly. See the access log."
+        )
+    });
+    worded.collect()
 }
 
 fn undated(state: &State, tenant: TenantId, version: KeyVersion) -> Option<String> {

@@ -65,8 +65,8 @@ impl Reporter {
             };
             if self.loads.get(&id).filter(is_low).is_some() {
                 let advice = "This key node's disk is nearly full, or nearly out of inodes. Once \
-                              its reserve is used up, it takes no audit entries, which reads under a \
-                              revoked key need. Scheduled rotations wait while most voters use \
+                              its reserve is used up, it takes no audit entries, which sweeps and \
+                              certificates need. Scheduled rotations wait while most voters use \
                               theirs. Free some space, or run `keyfall audit archive`.";
                 problems.push(self.on_node(id, "disk-filling", advice));
             }

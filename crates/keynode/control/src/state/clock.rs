@@ -225,6 +225,11 @@ impl Clock {
         Act { actor: order.actor.clone(), time: self.now, ..Act::default() }
     }
 
+    /// The stamp of a revocation, below which no request's will be from now on.
+    pub(super) fn stamp_revocation(&self, view: &mut ClusterView) -> Option<Timestamp> {
+        view.stamp(self.steady_now()).inspect(|stamp| view.clocks.least_stamp = *stamp)
+    }
+
     pub(super) fn set_back(&mut self, by: Duration) {
         self.setback += by;
     }
@@ -255,10 +260,11 @@ pub(super) fn take_lead_of_rules(view: &mut ClusterView, later: &ClusterView) {
     }
 }
 
-pub(super) fn take_setbacks(view: &mut ClusterView, later: &ClusterView) {
+pub(super) fn take_order_of_reads(view: &mut ClusterView, later: &ClusterView) {
     if view.format >= FormatVersion::V7 {
         view.clocks.take_setbacks(&later.clocks);
     }
+    view.clocks.least_stamp = view.clocks.least_stamp.max(later.clocks.least_stamp);
 }
 
 pub(super) fn raise_lead_of_rules(view: &mut ClusterView, lead: Duration) {

@@ -348,6 +348,8 @@ pub enum KeyCommand {
     /// with the `KnownKeys` that follows.
     #[serde(with = "keyfall_types::only_v6")]
     SomeKnownKeys((NodeId, Start, BTreeMap<TenantId, KnownKeys>)),
+    #[serde(with = "keyfall_types::only_v8")]
+    UnlistedReads((TenantId, KeyVersion)),
 }
 
 impl KeyCommand {

@@ -541,7 +541,7 @@ fn a_further_report_dates_the_theft_earlier_until_its_jobs_begin() {
     let mut world = with_stolen_key_node();
     let report = |world: &mut World, time| {
         let (reason, leaked_at) = (Some(format!("since {time}")), Some(Timestamp(time)));
-        let incident = Some(Incident { reason, leaked_at, cluster_behind: None }.into());
+        let incident = Some(Incident { reason, leaked_at, ..Incident::default() }.into());
         let change = Administration::OpenIncident(theft(world).stolen().clone());
         world
             .apply(Command::Administer(Administer { order: Order { incident, ..order() }, change }))

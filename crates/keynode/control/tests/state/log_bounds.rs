@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyfall_control::report;
 use keyfall_control::state::{Command, Gap, KeyOrder, NewTenant, Without};
 use keyfall_member::Memory;
-use keyfall_proto::access_log::{GatewayLife, access_key_prefix};
+use keyfall_proto::access_log::{CUT_OFF_LIMIT, GatewayLife, Moment, access_key_prefix};
 use keyfall_proto::catalog::Span;
 use keyfall_proto::lease::StopCleanly;
 use keyfall_proto::operator::NodeChange;
@@ -80,7 +80,8 @@ fn an_evicted_node_only_refuses_however_often_it_starts() {
     world.pass(HOUR);
     world.change_node(11, NodeChange::Evict).unwrap();
     world.finish_departures();
-    assert_eq!(life(&world, 11).refusing.unwrap().until, Some(world.now));
+    let silent_from = world.now.plus(CUT_OFF_LIMIT + world.state.view.longest_lease());
+    assert_eq!(life(&world, 11).refusing.unwrap().until, Some(silent_from));
     for _ in 0..2 {
         world.pass(HOUR);
         world.start(11);
@@ -276,4 +277,27 @@ fn a_restore_keeps_a_step_back_that_came_after_the_backup() {
     world.lose_control_at(&backup, world.now);
     (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
     assert_eq!(world.state.view.earliest_date_of_reads(TENANT, since), corrected);
+}
+
+#[test]
+fn every_stamp_after_a_revocation_counts_though_a_restore_sets_the_steady_clock_back() {
+    let mut world = World::new(3);
+    let backup = world.state.clone();
+    world.kill(13);
+    world.pass(HOUR);
+    let earlier = world.state.view.stamp(world.state.clock.steady_now());
+    world.pass(HOUR);
+    world.reprotect();
+    let last = world.state.view.clone();
+    for is_restored in [false, true] {
+        if is_restored {
+            world.lose_control(&backup);
+            (11..14).for_each(|id| world.answer(id, Memory::of(last.clone())));
+        } else {
+            assert!(life(&world, 13).down_stamp < earlier);
+        }
+        let [(since, stamps)] = world.state.log_bounds(TENANT).leaks[..] else { panic!() };
+        let counts = |stamp| stamps.may_precede(since, Moment { date: Timestamp(0), stamp });
+        assert!(counts(world.state.view.stamp(Timestamp(0))) && !counts(earlier), "{is_restored}");
+    }
 }

@@ -44,5 +44,6 @@ mod stolen_backups;
 mod successors;
 mod suspensions;
 mod timelines;
+mod unlisted_reads;
 mod urgent_jobs;
 mod world;

@@ -1,6 +1,5 @@
 //! Accepts connections, bounds their number, and speaks HTTP/1.1 on them.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
@@ -151,14 +150,16 @@ impl Server {
         let stream = WriteTimeout::new(stream, self.front.limits.client_timeout, move || {
             server.is_crowded()
         });
-        let Some(tls) = &self.tls else { return self.converse(stream, peer, None).await };
+        let connection =
+            Connection { peer, is_tls: self.tls.is_some(), until_sent: stream.until_sent() };
+        let Some(tls) = &self.tls else { return self.converse(stream, connection, None).await };
         let handshake =
             timeout(self.front.limits.client_timeout, TlsAcceptor::from(tls()).accept(stream));
         tokio::select! {
             stream = handshake => {
                 let stream = stream??;
                 let version = stream.get_ref().1.protocol_version();
-                self.converse(stream, peer, version).await
+                self.converse(stream, connection, version).await
             }
             () = self.asked_to_close() => Ok(()),
         }
@@ -206,7 +207,7 @@ impl Server {
     async fn converse(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
-        peer: IpAddr,
+        connection: Connection,
         tls: Option<ProtocolVersion>,
     ) -> io::Result<()> {
         let records_left = RecordsLeft::under(tls);
@@ -219,16 +220,19 @@ impl Server {
                 && request.headers().contains_key(EXPECT)
                 && !(request.version() == Version::HTTP_11 && answers.try_continue());
             let answer = Answer::begin(&answers);
-            request.extensions_mut().insert(Connection { peer, is_tls: tls.is_some() });
+            request.extensions_mut().insert(connection.clone());
             has_asked.store(true, Ordering::Relaxed);
             let mut response = self.front.handle(request.map(Into::into)).await;
+            if self.front.recorder.is_cut_off() {
+                return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
+            }
             if lacks_continue
                 || records_left.end_with(&response)
                 || self.stop.announced.load(Ordering::Relaxed)
             {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(answer.with(response))
+            Ok(answer.with(response))
         };
         {
             let identifying = Identifying::new(&mut stream, answers.clone());

@@ -11,6 +11,7 @@ use http::header::{AUTHORIZATION, CONTENT_LENGTH, HOST};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use hyper::body::{Frame, SizeHint};
 use keyfall_access_log::{Download, Refusal};
+use keyfall_net::slow_clients::UntilSent;
 use keyfall_proto::access_log::{AccessRecord, COPYING, LoggedObject, NO_ANSWER, NO_TENANT};
 use keyfall_proto::usage::Traffic;
 use keyfall_types::TenantId;
@@ -29,10 +30,11 @@ use crate::config::AddressRange;
 const MAX_ID_BYTES: usize = 256;
 
 /// The connection that a request came by.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Connection {
     pub peer: IpAddr,
     pub is_tls: bool,
+    pub until_sent: UntilSent,
 }
 
 /// What a request asks for.
@@ -71,6 +73,7 @@ pub(super) struct LogEntry {
     announced_version: Option<String>,
     /// It ends only once the copy has its record.
     copying: Option<Download>,
+    until_sent: Option<UntilSent>,
     is_recorded: bool,
 }
 
@@ -90,6 +93,7 @@ impl LogEntry {
             copy_source: (request.method() == Method::PUT).then(|| copy_source(request)).flatten(),
             announced_version: None,
             copying: None,
+            until_sent: connection.map(|it| it.until_sent.clone()),
             is_recorded: false,
         }
     }
@@ -151,8 +155,9 @@ impl LogEntry {
         }
         let (tenant, record) = self.finish();
         let download = Some(self.front.recorder.record_download(tenant, record));
-        let sent_bytes = self.front.metrics.sent_bytes.clone();
-        response.map(|body| Body::http_body(LoggedBody { body, download, sent_bytes }))
+        let (sent_bytes, until_sent) =
+            (self.front.metrics.sent_bytes.clone(), self.until_sent.take());
+        response.map(|body| Body::http_body(LoggedBody { body, download, sent_bytes, until_sent }))
     }
 
     fn parameter(&self, name: &str) -> Option<String> {
@@ -282,6 +287,16 @@ struct LoggedBody {
     body: Body,
     download: Option<Download>,
     sent_bytes: Counter,
+    until_sent: Option<UntilSent>,
+}
+
+impl Drop for LoggedBody {
+    fn drop(&mut self) {
+        // A client that pauses can still fetch megabytes from this host's buffers.
+        if let Some(until_sent) = &self.until_sent {
+            until_sent.keep(self.download.take());
+        }
+    }
 }
 
 impl hyper::body::Body for LoggedBody {
@@ -298,7 +313,6 @@ impl hyper::body::Body for LoggedBody {
             download.count_sent(bytes);
             self.sent_bytes.inc_by(bytes as u64);
         }
-        self.download.take_if(|_| frame.is_none());
         Poll::Ready(frame)
     }
 

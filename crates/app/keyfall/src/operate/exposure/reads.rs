@@ -23,6 +23,8 @@ pub struct Reads {
 #[derive(Default)]
 struct Ids {
     all: HashSet<[u8; 16]>,
+    /// These were read, but the clocks differ on whether that was after the leak.
+    doubtful: HashSet<[u8; 16]>,
     has_gaps: bool,
 }
 
@@ -49,7 +51,7 @@ impl Reads {
         Ok(Self { versions, chunks })
     }
 
-    /// For each row. `None` if no read is known, but one may be in a gap.
+    /// For each row. `None` if no read is known, but one may be in a gap or have a wrong date.
     pub fn include(&self, rows: &[Row]) -> Vec<Option<bool>> {
         let mut reads = vec![(!self.versions.has_gaps).then_some(false); rows.len()];
         let digest = |row: &Row| version_digest(row.bucket, row.key, row.version_id, row.modified);
@@ -64,13 +66,15 @@ impl Reads {
 
 impl Ids {
     fn mark(&self, reads: &mut [Option<bool>], ids: impl Iterator<Item = (usize, [u8; 16])>) {
-        if self.all.is_empty() {
+        if self.all.is_empty() && self.doubtful.is_empty() {
             return;
         }
         // With nothing between them, the lookups wait for memory side by side.
         for (nth, id) in Vec::from_iter(ids) {
             if self.all.contains(&id) {
                 reads[nth] = Some(true);
+            } else if self.doubtful.contains(&id) {
+                reads[nth] = None;
             }
         }
     }
@@ -80,7 +84,10 @@ impl Ids {
         while let Some(cursor) = next {
             let page: ReadIds = api.get(&format!("{path}&cursor={cursor}")).await?;
             self.all.extend(page.ids.0.as_chunks::<16>().0);
-            self.has_gaps |= page.has_gaps;
+            match page.only_doubtful {
+                Some(ids) => self.doubtful.extend(ids.0.as_chunks::<16>().0),
+                None => self.has_gaps |= page.has_gaps,
+            }
             next = page.next;
         }
         Ok(())

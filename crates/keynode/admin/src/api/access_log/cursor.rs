@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use keyfall_proto::access_log::{Extent, GatewayLife, HEARTBEAT, LogSegmentId};
+use keyfall_proto::access_log::{Extent, GatewayLife, HEARTBEAT, LogSegmentId, Moment};
 use keyfall_proto::view::LEAST_CORRECTION;
 use keyfall_types::{NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -35,8 +35,8 @@ struct Progress {
     /// The start and the number of the last segment that was read.
     place: (Start, u32),
     covered_to: Timestamp,
-    /// How far `covered_to` may be ahead of the dates of later requests, since nobody notes that the
-    /// clocks were set back by so little.
+    /// How far `covered_to` may be ahead of the dates of later requests, since an outage of control can
+    /// hide a step back from the stamps.
     lead: Duration,
     /// It served nothing from then until its next start.
     has_stopped: bool,
@@ -45,31 +45,61 @@ struct Progress {
     goal_time: Timestamp,
     /// Beyond the goal, it may have refused requests up to this start and time.
     refusing: Option<(Start, Timestamp)>,
+    /// Those of `covered_to` and `goal_time`. [`Cursor::encode`] puts them last, where 0.4.0 ignores them.
+    #[serde(skip)]
+    stamps: [Option<Timestamp>; 2],
+}
+
+impl Progress {
+    fn covered(&self) -> Moment {
+        Moment { date: self.covered_to, stamp: self.stamps[0] }
+    }
+
+    fn goal(&self) -> Moment {
+        Moment { date: self.goal_time, stamp: self.stamps[1] }
+    }
 }
 
 /// The log may lack requests that this gateway answered between these times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Gap(pub NodeId, pub Timestamp, pub Timestamp);
+pub struct Gap {
+    pub gateway: NodeId,
+    pub from: Timestamp,
+    pub to: Timestamp,
+    /// None of them came later. Its date is before `to` if the clocks went back meanwhile.
+    pub end: Moment,
+}
 
 impl Gap {
+    pub fn new(gateway: NodeId, from: Timestamp, end: Moment) -> Self {
+        Self { gateway, from, to: end.date, end }
+    }
+
     /// Joins those of a gateway that are close together, since a flood makes one for each batch.
     pub fn joined(mut gaps: Vec<Self>) -> Vec<Self> {
-        gaps.sort_by_key(|gap| (gap.0, gap.1));
+        gaps.sort_by_key(|gap| (gap.gateway, gap.from));
         gaps.dedup_by(|next, last| {
-            let joins = next.0 == last.0 && next.1.since(last.2) < HEARTBEAT;
+            let joins = next.gateway == last.gateway && next.from.since(last.to) < HEARTBEAT;
             if joins {
-                last.2 = last.2.max(next.2);
+                last.to = last.to.max(next.to);
+                last.end = Moment { date: last.to, stamp: last.end.stamp.max(next.end.stamp) };
             }
             joins
         });
         gaps
     }
 
-    fn between(gateway: NodeId, stored_to: Timestamp, lead: Duration, end: Timestamp) -> Self {
-        match stored_to <= end {
-            true => Self(gateway, stored_to.minus(lead), end),
-            false => Self(gateway, end.minus(UNSTORED_AT_MOST), stored_to.plus(UNSTORED_AT_MOST)),
+    /// It has the dates of the clocks as they stood at either end.
+    fn between(gateway: NodeId, stored: Moment, lead: Duration, end: Moment) -> Self {
+        let (mut from, mut to) = match stored.date <= end.date {
+            true => (stored.date.minus(lead), end.date),
+            false => (end.date.minus(UNSTORED_AT_MOST), stored.date.plus(UNSTORED_AT_MOST)),
+        };
+        if let Some(setback) = end.setback_since(stored) {
+            from = from.min(stored.date.minus(setback + LEAST_CORRECTION));
+            to = to.max(end.date.plus(setback));
         }
+        Self { gateway, from, to, end }
     }
 }
 
@@ -83,21 +113,24 @@ impl Cursor {
         }
     }
 
-    pub fn add(&mut self, life: GatewayLife, flushed: Option<Extent>, now: Timestamp) {
+    pub fn add(&mut self, life: GatewayLife, flushed: Option<Extent>, now: Moment) {
         let (first, joined_at) = life.joined.unwrap_or_default();
-        let unheard = ((life.latest_start, u32::MAX), life.down_since.unwrap_or(now));
-        let (goal, goal_time) = flushed.map_or(unheard, |Extent { id, batches, to, .. }| {
+        let down = life.down_since.map(|date| Moment { date, stamp: life.down_stamp });
+        let unheard = ((life.latest_start, u32::MAX), down.unwrap_or(now));
+        let (goal, end) = flushed.map_or(unheard, |extent @ Extent { id, batches, .. }| {
             // No node has a segment without batches.
-            ((id.start, id.number.saturating_sub((batches == 0).into())), to)
+            ((id.start, id.number.saturating_sub((batches == 0).into())), extent.end())
         });
+        let refuses_until = |until: Option<Timestamp>| until.unwrap_or(now.date).min(now.date);
         let progress = Progress {
             place: (Start(first.0.saturating_sub(1)), 0),
             covered_to: joined_at,
             lead: Duration::ZERO,
             has_stopped: life.joined.is_some(),
             goal,
-            goal_time,
-            refusing: life.refusing.map(|it| (it.latest_start, it.until.unwrap_or(now))),
+            goal_time: end.date,
+            refusing: life.refusing.map(|it| (it.latest_start, refuses_until(it.until))),
+            stamps: [None, end.stamp],
         };
         self.streams.insert(life.id, progress);
     }
@@ -108,7 +141,8 @@ impl Cursor {
     }
 
     /// Takes the next segment that was read. Returns the gap before it.
-    pub fn cover(&mut self, Extent { id, from, to, is_last, .. }: Extent) -> Option<Gap> {
+    pub fn cover(&mut self, extent: Extent) -> Option<Gap> {
+        let Extent { id, from, to, is_last, .. } = extent;
         let stream = self.streams.get_mut(&id.gateway)?;
         let Progress { place: (start, number), covered_to, has_stopped, .. } = *stream;
         let follows = match id.start == start {
@@ -116,12 +150,14 @@ impl Cursor {
             false => has_stopped && id.start == start.next() && id.number == 0,
         };
         stream.place = (id.start, id.number);
+        let covered = stream.covered();
         (stream.covered_to, stream.has_stopped) = (to, is_last);
+        stream.stamps[0] = extent.end().stamp;
         // No gap reaches back to before the gateway's first segment.
         let lead = stream.lead;
         let counted_to = if follows && lead.is_zero() { from } else { covered_to };
         stream.lead = lead.saturating_add(to.since(counted_to)).min(LEAST_CORRECTION);
-        (!follows).then(|| Gap::between(id.gateway, covered_to, lead, from))
+        (!follows).then(|| Gap::between(id.gateway, covered, lead, extent.beginning()))
     }
 
     /// The gaps after each gateway's last segment.
@@ -129,7 +165,7 @@ impl Cursor {
         self.streams.iter().filter_map(|(id, it)| {
             let is_whole = it.has_stopped && it.place.0 >= it.goal.0
                 || it.place == it.goal && it.covered_to >= it.goal_time;
-            (!is_whole).then(|| Gap::between(*id, it.covered_to, it.lead, it.goal_time))
+            (!is_whole).then(|| Gap::between(*id, it.covered(), it.lead, it.goal()))
         })
     }
 
@@ -138,19 +174,25 @@ impl Cursor {
         self.streams.iter().filter_map(|(id, it)| {
             let (start, until) = it.refusing?;
             let has_ended = it.has_stopped && it.place.0 >= start;
-            (!has_ended && it.goal_time < until).then_some(Gap(*id, it.goal_time, until))
+            let end = Moment { date: until, stamp: None };
+            (!has_ended && it.goal_time < until).then(|| Gap::new(*id, it.goal_time, end))
         })
     }
 
     pub fn encode(&self) -> String {
-        let bytes = postcard::to_stdvec(&(self, &self.timed_out)).expect("it has only numbers");
+        let stamps = Vec::from_iter(self.streams.values().map(|it| it.stamps));
+        let bytes =
+            postcard::to_stdvec(&(self, &self.timed_out, stamps)).expect("it has only numbers");
         format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
     pub fn decode(text: &str) -> Option<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX)?).ok()?;
-        let (cursor, rest) = postcard::take_from_bytes(&bytes).ok()?;
-        Some(Self { timed_out: postcard::from_bytes(rest).unwrap_or_default(), ..cursor })
+        let (mut cursor, rest) = postcard::take_from_bytes::<Self>(&bytes).ok()?;
+        let (timed_out, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let stamps: Vec<_> = postcard::from_bytes(rest).unwrap_or_default();
+        cursor.streams.values_mut().zip(stamps).for_each(|(it, stamps)| it.stamps = stamps);
+        Some(Self { timed_out, ..cursor })
     }
 }
 
@@ -175,9 +217,21 @@ mod tests {
         Timestamp(minute * 60_000)
     }
 
+    fn dated(minute: u64) -> Moment {
+        Moment { date: at(minute), stamp: None }
+    }
+
     fn extent((start, number, from, to, is_last): Segment) -> Extent {
         let id = LogSegmentId { gateway: ID, start: Start(start), number };
-        Extent { id, batches: 1, from: at(from), to: at(to), is_last, lead: Duration::ZERO }
+        Extent {
+            id,
+            batches: 1,
+            from: at(from),
+            to: at(to),
+            is_last,
+            lead: Duration::ZERO,
+            stamps: None,
+        }
     }
 
     fn gaps(segments: &[Segment], down_since: Option<u64>) -> Vec<(u64, u64)> {
@@ -188,8 +242,9 @@ mod tests {
             latest_start: Start(3),
             down_since,
             refusing: None,
+            down_stamp: None,
         };
-        cursor.add(life, down_since.is_none().then(|| extent(WHOLE[4])), at(1000));
+        cursor.add(life, down_since.is_none().then(|| extent(WHOLE[4])), dated(1000));
         let mut gaps = Vec::new();
         for segment in segments {
             gaps.extend(cursor.cover(extent(*segment)));
@@ -197,7 +252,7 @@ mod tests {
         }
         gaps.into_iter()
             .chain(cursor.finish())
-            .map(|Gap(_, from, to)| (from.0.div_ceil(60_000), to.0 / 60_000))
+            .map(|Gap { from, to, .. }| (from.0.div_ceil(60_000), to.0 / 60_000))
             .collect()
     }
 
@@ -236,14 +291,33 @@ mod tests {
             latest_start: Start(2),
             down_since: Some(at(900)),
             refusing: None,
+            down_stamp: None,
         };
         let mut cursor = Cursor::new();
-        cursor.add(life, None, at(1000));
+        cursor.add(life, None, dated(1000));
         assert_eq!(cursor.cover(extent((1, 0, 10, 100, false))), None);
         cursor = Cursor::decode(&cursor.encode()).unwrap();
-        let gap = |from, to| Some(Gap(ID, at(from).minus(Duration::from_secs(30)), at(to)));
+        let gap = |from, to| Some(Gap::new(ID, at(from).minus(Duration::from_secs(30)), dated(to)));
         assert_eq!(cursor.cover(extent((2, 0, 200, 300, false))), gap(100, 200));
         assert_eq!(cursor.finish().next(), gap(300, 900));
+    }
+
+    #[test]
+    fn a_crashs_gap_has_the_dates_from_before_and_after_a_step_back_that_nobody_saw() {
+        let life = GatewayLife {
+            id: ID,
+            joined: Some((Start(1), at(5))),
+            latest_start: Start(1),
+            down_since: Some(at(101)),
+            refusing: None,
+            down_stamp: Some(at(1121)),
+        };
+        let mut cursor = Cursor::new();
+        cursor.add(life, None, dated(1000));
+        cursor
+            .cover(Extent { stamps: Some((at(1010), at(1100))), ..extent((1, 0, 10, 100, false)) });
+        let gap = Cursor::decode(&cursor.encode()).unwrap().finish().next().unwrap();
+        assert_eq!((gap.from, gap.to), (at(80).minus(LEAST_CORRECTION), at(121)));
     }
 
     #[test]
@@ -260,12 +334,13 @@ mod tests {
                 latest_start: Start(1),
                 down_since: Some(at(85)),
                 refusing: Some(Refusing { latest_start: Start(start), until: until.map(at) }),
+                down_stamp: None,
             };
             let mut cursor = Cursor::new();
-            cursor.add(life, None, at(1000));
+            cursor.add(life, None, dated(1000));
             cursor.cover(extent((1, 0, 10, 80, is_last)));
             assert_eq!(cursor.finish().count(), usize::from(!is_last));
-            let expected = expected.map(|to| Gap(ID, at(85), at(to)));
+            let expected = expected.map(|to| Gap::new(ID, at(85), dated(to)));
             assert_eq!(cursor.refusals().next(), expected);
         }
     }

@@ -21,8 +21,7 @@ pub(crate) async fn logged_traffic(
     (first, last): (Hour, Hour),
     tenant: Option<TenantId>,
 ) -> LoggedTraffic {
-    let (view, window) =
-        (member.view(), Window { since: first.start(), until: Timestamp(u64::MAX) });
+    let (view, window) = (member.view(), Window::between(first.start(), Timestamp(u64::MAX)));
     let mut cursor = begin(net, member, gateways, window).await;
     let (mut tenants, mut gaps) = (BTreeMap::<_, BTreeMap<_, _>>::new(), Vec::new());
     let mut steps = BTreeMap::<_, ClockSteps>::new();
@@ -36,7 +35,8 @@ pub(crate) async fn logged_traffic(
         while let Some(found) = sums.next().await {
             let Some((extent, counts)) = found else { continue };
             gaps.extend(cursor.cover(extent));
-            gaps.extend(counts.is_none().then_some(Gap(extent.id.gateway, extent.from, extent.to)));
+            let whole = Gap::new(extent.id.gateway, extent.from, extent.end());
+            gaps.extend(counts.is_none().then_some(whole));
             let counts = counts.unwrap_or_default();
             steps.entry(extent.id.gateway).or_default().note(extent, &counts);
             for ((hour, tenant), traffic) in counts {
@@ -49,7 +49,7 @@ pub(crate) async fn logged_traffic(
             break;
         }
     }
-    let hours_of = |Gap(_, from, to)| {
+    let hours_of = |Gap { from, to, .. }| {
         let from = Hour::of(view.clocks.start_of_gap(from, to)).max(first);
         (from.0..=Hour::of(to).min(last).0).map(Hour)
     };

@@ -4,11 +4,12 @@
 
 use std::sync::Arc;
 
+use keyfall_proto::access_log::LeakStamps;
 use keyfall_proto::control::{ControlError, ControlResult};
 use keyfall_proto::exposure::{EarlierLists, ExposureList};
 use keyfall_proto::operator::quoted;
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{JobId, TenantId};
+use keyfall_types::{JobId, TenantId, Timestamp};
 
 use super::Evidence;
 use crate::state::{Jobs, Keys};
@@ -20,6 +21,17 @@ impl Evidence {
     fn certified_lists(&self, id: TenantId) -> impl Iterator<Item = &ExposureList> {
         let serials = self.serials_of(id).iter();
         serials.filter_map(|serial| self.destructions[serial].list.as_deref())
+    }
+
+    /// From when on each of the tenant's lists counts reads.
+    pub(in crate::state) fn starts_of_lists(
+        &self,
+        view: &ClusterView,
+        keys: &Keys,
+        id: TenantId,
+    ) -> Vec<(Timestamp, LeakStamps)> {
+        let newest = keys.newest_list(view, id, None);
+        self.certified_lists(id).chain(newest.as_deref()).map(|it| (it.since, it.stamps)).collect()
     }
 
     pub(in crate::state) fn lists_before(

@@ -57,6 +57,9 @@ impl State {
             KeyCommand::Backup(record) => {
                 self.backups.record_step(cx!(self), &self.keys, record)?
             }
+            KeyCommand::UnlistedReads((id, version)) => {
+                self.keys.allow_unlisted_reads(cx!(self), &self.backups, id, version)?
+            }
             KeyCommand::ArchiveAudit(order) => audit::archive_audit(cx!(self), order),
         }
         Ok(Outcome::Done)

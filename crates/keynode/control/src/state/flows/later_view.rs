@@ -60,7 +60,7 @@ impl State {
         self.recovery.take_resumptions(&mut self.view, &mut self.clock, later);
         self.backups.take_backup_places(&mut self.view, later);
         clock::take_lead_of_rules(&mut self.view, later);
-        clock::take_setbacks(&mut self.view, later);
+        clock::take_order_of_reads(&mut self.view, later);
         recovery::take_forgotten_disks(&mut self.view, later);
         tenants.keys().for_each(|id| self.take_exposure(*id, later));
         self.recovery.note_credential_version(later.credential_version());

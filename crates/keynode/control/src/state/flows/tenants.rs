@@ -95,6 +95,7 @@ impl State {
                 .map(|(id, _)| self.members.life_of(&self.view, &self.clock, &self.recovery, *id))
                 .collect(),
             former_keys: self.access.former_keys(&self.view, tenant),
+            leaks: self.evidence.starts_of_lists(&self.view, &self.keys, tenant),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use keyfall_proto::access_log::LeakStamps;
 use keyfall_proto::exposure::{EarlierLists, Exposure, ExposureList, ListPart};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, JobId, KeyVersion, TenantId, Timestamp};
@@ -24,7 +25,8 @@ impl Keys {
         parts: Option<Vec<ListPart>>,
     ) -> Option<Arc<ExposureList>> {
         let exposure = view.exposure_to_note(id)?.clone();
-        let list = ExposureList { exposure, since: self.exposed_since(id), parts };
+        let (since, stamps) = (self.exposed_since(id), self.leak_stamps(id));
+        let list = ExposureList { exposure, since, parts, stamps };
         (view.format >= FormatVersion::V5).then(|| list.into())
     }
 
@@ -150,6 +152,20 @@ impl Keys {
             Some((record.is_pruned, time))
         });
         times.min().flatten().unwrap_or_default().1
+    }
+
+    /// The same by stamps.
+    fn leak_stamps(&self, id: TenantId) -> LeakStamps {
+        let tenant = &self.tenants[&id];
+        let records = tenant.exposing_versions.iter().filter_map(|it| tenant.versions.get(it));
+        let acts = records.filter_map(|record| Some((record.is_pruned, record.revoked.as_ref()?)));
+        let revoked = acts
+            .clone()
+            .map(|(is_pruned, act)| (is_pruned && act.leak_reported_at.is_none(), act.stamp));
+        LeakStamps {
+            revoked: revoked.min().and_then(|(_, stamp)| stamp).unwrap_or_default(),
+            leaked: acts.filter_map(|(_, act)| act.incident.as_ref()?.leak_stamp).min(),
+        }
     }
 
     /// A revocation that answers no leak calls this first, and [`Self::put_list_back`] afterwards.

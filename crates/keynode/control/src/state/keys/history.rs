@@ -26,6 +26,7 @@ impl VersionRecord {
             job,
             made_after: made_after.filter(|_| format >= FormatVersion::V8),
             is_exposing: is_exposing && format >= FormatVersion::V8,
+            unlisted_reads: self.unlisted_reads.clone(),
         }
     }
 }
@@ -131,6 +132,7 @@ impl Keys {
         for (id, theirs) in later.iter().flat_map(|it| &it.tenants) {
             for (version, history) in &theirs.history {
                 self.take_age(view, *id, *version, history);
+                self.recall_unlisted_reads(view, *id, *version, &history.unlisted_reads);
                 let record = self.tenants.get(id).and_then(|it| it.versions.get(version));
                 // A destroyed version keeps its facts, since its certificate must not change.
                 let is_live = view.key_state(*id, *version) != Some(KeyState::Destroyed);

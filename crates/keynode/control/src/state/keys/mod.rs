@@ -12,6 +12,7 @@ mod recalled_jobs;
 mod routine_jobs;
 mod settings;
 mod thefts;
+mod unlisted_reads;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -117,6 +118,9 @@ pub struct VersionRecord {
     /// The job that revoked it, once it is destroyed or control has recalled it. Until then that is the open job.
     #[serde(default, with = "keyfall_types::since_v6")]
     pub job: Option<keyfall_types::JobId>,
+    /// From when to when the audit may not list each read under it, oldest first.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub unlisted_reads: Vec<(Timestamp, Timestamp)>,
 }
 
 impl VersionRecord {

@@ -58,6 +58,7 @@ impl Keys {
                 {
                     let now = cx.clock.time_if_leader_is_ahead(cx.view).unwrap_or(cx.clock.now());
                     act.leak_reported_at = Some(now);
+                    act.stamp = cx.clock.stamp_revocation(cx.view);
                     act.incident = order.incident.clone().or(act.incident.take());
                     detail.extend(order.incident.as_ref().map(ToString::to_string));
                 }

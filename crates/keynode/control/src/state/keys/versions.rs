@@ -103,8 +103,9 @@ impl Keys {
         let incident = order.incident.clone();
         let cause = incident.as_ref().map(ToString::to_string).unwrap_or_default();
         cx.audit(&order.actor, "revoke", About::Key(id, version), format!("{detail}{cause}"));
+        let stamp = cx.clock.stamp_revocation(cx.view);
         self.record_mut(id).versions[&version].revoked =
-            Some(Act { incident, ..cx.clock.act(order) });
+            Some(Act { incident, stamp, ..cx.clock.act(order) });
         self.record_mut(id).versions[&version].is_left_to_responders =
             access::defers_to_admins(cx.view, order);
         self.record_mut(id).versions[&version].revoked_for_gateways =

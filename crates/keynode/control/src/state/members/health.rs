@@ -57,6 +57,7 @@ impl Members {
             let record = &mut self.records[&id];
             record.unfit_since.get_or_insert(cx.clock.uptime());
             record.interrupted_at = cx.clock.now();
+            record.service.stamp = cx.view.stamp(cx.clock.steady_now());
         }
     }
 

@@ -1,6 +1,6 @@
 //! When each gateway can have served clients. A reader of the access log needs that to find its gaps.
 
-use keyfall_proto::access_log::{GatewayLife, Refusing};
+use keyfall_proto::access_log::{CUT_OFF_LIMIT, GatewayLife, Moment, Refusing};
 use keyfall_proto::view::ClusterView;
 use keyfall_types::{FormatVersion, NodeId, Start, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,9 @@ pub struct Service {
     eviction: Option<Eviction>,
     /// The end of the last of its earlier starts that did not stop cleanly.
     crashed_at: Option<Timestamp>,
+    /// Of the last time that its lease ended, or that it was interrupted.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub(super) stamp: Option<Timestamp>,
 }
 
 /// A node may run and hold leases after its eviction, but only refuses requests.
@@ -23,12 +26,16 @@ struct Eviction {
     at: Timestamp,
     last_start: Start,
     served_until: Timestamp,
+    /// That of `served_until`.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    stamp: Option<Timestamp>,
 }
 
 impl Members {
     pub(super) fn note_end_of_lease(&mut self, view: &ClusterView, clock: &Clock, id: NodeId) {
         if view.format >= FormatVersion::V6 {
             self.records[&id].service.lease_ended_at = clock.latest_now(view);
+            self.records[&id].service.stamp = view.stamp(clock.steady_now());
         }
     }
 
@@ -81,8 +88,12 @@ impl Members {
         if view.format >= FormatVersion::V6 {
             let (at, (last_start, ended)) =
                 (clock.latest_now(view), self.last_service(view, clock, recovery, id));
-            let served_until = ended.unwrap_or(at.plus(view.longest_lease()));
-            self.records[&id].service.eviction = Some(Eviction { at, last_start, served_until });
+            let Moment { date: served_until, stamp } = ended.unwrap_or(Moment {
+                date: at.plus(view.longest_lease()),
+                stamp: view.stamp(clock.steady_now()).map(|it| it.plus(view.longest_lease())),
+            });
+            self.records[&id].service.eviction =
+                Some(Eviction { at, last_start, served_until, stamp });
         }
     }
 
@@ -93,20 +104,23 @@ impl Members {
         clock: &Clock,
         recovery: &Recovery,
         id: NodeId,
-    ) -> (Start, Option<Timestamp>) {
+    ) -> (Start, Option<Moment>) {
         let (node, record) = (&view.nodes[&id], &self.records[&id]);
         let (mut start, mut ended) =
             (node.start, record.interrupted_at.max(record.service.lease_ended_at));
+        let mut stamp = record.service.stamp;
         if !recovery.has_started_since_restore(view, id) {
             // The node may have started and served until control was restored.
             ended = ended.max(
                 recovery.restored_at(clock).max(recovery.date_of_era(clock)).unwrap_or_default(),
             );
+            let resumed = view.restoration.resumptions.last().map(|it| it.reading.plus(it.setback));
+            stamp = stamp.max(resumed.filter(|_| view.format >= FormatVersion::V8));
             if !view.is_evicted(id) {
                 start = recovery.least_start();
             }
         }
-        (start, (!node.up).then_some(ended))
+        (start, (!node.up).then_some(Moment { date: ended, stamp }))
     }
 
     pub(in crate::state) fn life_of(
@@ -119,19 +133,25 @@ impl Members {
         let (node, record) = (&view.nodes[&id], &self.records[&id]);
         let is_evicted = view.is_evicted(id);
         let eviction = record.service.eviction.filter(|_| is_evicted);
-        let (latest_start, down_since) = match (eviction, record.registration) {
-            (Some(eviction), _) => (eviction.last_start, Some(eviction.served_until)),
+        let (latest_start, down) = match (eviction, record.registration) {
+            (Some(it), _) => {
+                (it.last_start, Some(Moment { date: it.served_until, stamp: it.stamp }))
+            }
             // An eviction before format 6 has no date, but it closed the start that was running.
             (None, Some((_, started))) if is_evicted && !record.closed => {
-                (node.start, Some(started.time))
+                (node.start, Some(Moment { date: started.time, stamp: None }))
             }
             (None, _) => self.last_service(view, clock, recovery, id),
         };
-        // Control cannot tell a dead node from one that is cut off. An operator's eviction ends the doubt.
+        // Control cannot tell a dead node from one that is cut off. But no holder takes the records of
+        // an evicted one, so that soon stops answering.
         let is_gone = !node.up && (record.stopped_cleanly || is_evicted && record.stays_out);
-        let evicted_at = eviction.filter(|_| !record.stopped_cleanly).map(|it| it.at);
-        let until = is_gone.then(|| record.interrupted_at.max(evicted_at.unwrap_or_default()));
+        let until = is_gone.then(|| match eviction.filter(|_| !record.stopped_cleanly) {
+            Some(it) => record.interrupted_at.max(it.at).plus(CUT_OFF_LIMIT + view.longest_lease()),
+            None => record.interrupted_at,
+        });
+        let (down_since, down_stamp) = (down.map(|it| it.date), down.and_then(|it| it.stamp));
         let refusing = down_since.map(|_| Refusing { latest_start: node.start, until });
-        GatewayLife { id, joined: record.joined, latest_start, down_since, refusing }
+        GatewayLife { id, joined: record.joined, latest_start, down_since, refusing, down_stamp }
     }
 }
