@@ -6,6 +6,10 @@
 
 **Cause.** The order proves only that its giver had a copy.
 
-**Proposed fix.** Keep archived chains in the automatic backups until a second token agrees.
+**Fix.** Automatic backups keep archived chains. A voter with such a backup erases a chain only after one more update, or the latest entries would be in none. If that update fails or takes 30 s, it erases all the same, since its disk may be filling.
 
-**Test.** `test_a_backup_keeps_the_audit_that_one_admin_has_archived` is expected to fail.
+**Not chosen.** Dropping them once a second token agrees. An admin can add a token. Deleting the files takes write access to the backup's volume, which no token gives.
+
+**Cost.** An automatic backup grows with the audit until somebody deletes those files. A cluster with no automatic backup has no further copy.
+
+**Test.** `test_a_backup_keeps_the_audit_that_one_admin_has_archived`.

@@ -12,6 +12,6 @@
 
 **The other way.** With right clocks, overlaps ended up to 1.6 s early, since control knows the gateways' time only to a second. The leader's own clock now dates the overlap if it is within two seconds after that estimate. `an_overlap_is_whole_though_control_knows_the_gateways_time_only_roughly` checks it.
 
-**Limit.** The steady clock misses the time for which control is down. So after fast clocks, an overlap is longer by any outage during it.
+**Limit.** The steady clock misses the time for which control is down. So after fast clocks, an overlap was longer by [any outage during it](outage-lengthens-overlap.md).
 
 **Tests.** `clocks_that_were_ahead_lengthen_no_overlap`, `clocks_that_were_ahead_hide_no_use_in_an_overlap` and `test_an_overlap_ends_on_time_though_every_clock_was_ahead_as_it_began`.

@@ -6,6 +6,8 @@
 
 **Cause.** `ChainCopy::load` cuts off a tail that is short or has a hole, but fails for good on one that cannot be read.
 
-**Proposed fix.** Take an unreadable tail for a torn one, and fetch what the other voters have beyond it.
+**Fix.** The restart proof says how many entries the voter has acknowledged. If those all read, and the rest is no longer than one append, the rest is cut off as a torn write.
 
-**Test.** `test_the_audit_is_intact_after_a_failed_append_and_a_crash` is expected to fail.
+**Not chosen.** Cutting any tail that does not read. A passing error would then erase acknowledged entries, perhaps on every voter. Without an exact proof the copy still waits, but that takes a reboot, which mounts the volume anew.
+
+**Test.** `test_the_audit_is_intact_after_a_failed_append_and_a_crash`.

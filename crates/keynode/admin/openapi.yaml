@@ -736,6 +736,10 @@ paths:
       responses:
         "200": { description: How many Raft replicas were waiting, content: { application/json: { schema: { type: object, properties: { replicas: { type: integer } } } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/confirm-clocks:
+    post:
+      summary: Say that the nodes' clocks are right, so that an earlier spell of slow ones delays no lifecycle rule
+      responses: { "200": { $ref: "#/components/responses/Done" }, default: { $ref: "#/components/responses/Error" } }
   /v1/rebuild-ranges:
     post:
       summary: Rebuild each catalog range that has lost most of its voters' disks from its last replica. This can lose writes

@@ -82,6 +82,22 @@ def test_a_node_whose_clock_is_behind_refuses_an_old_signature(
     expect(not is_served, "a request that was signed 20 minutes ago is served")
 
 
+def test_a_node_whose_clock_has_just_gone_back_serves_no_old_signature(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bucket, clock = acme(lab, 1), WallClock(lab)
+    lab.restart_with("storage-1", clock.env)
+    lab.settle()
+    sign_ahead(monkeypatch, -1200)
+
+    clock.shift(-600)
+
+    is_served = within(10, lambda: bucket.send("GET", "0").status == 200)
+    expect(not is_served, "a request that was signed 20 minutes ago is served")
+    monkeypatch.undo()
+    bucket.must("GET", "0")
+
+
 @open_bug("slow-clock-accepts-old-signature")
 def test_an_old_signature_is_refused_though_every_clock_is_behind(
     lab: Lab, monkeypatch: pytest.MonkeyPatch

@@ -61,7 +61,6 @@ def test_a_gap_covers_a_read_after_the_clocks_went_back_with_no_leader(lab: Lab)
     expect(min(starts) <= read_at, f"a read of {read_at} is in no gap: they begin at {starts}")
 
 
-@open_bug("one-admin-erases-audit")
 def test_a_backup_keeps_the_audit_that_one_admin_has_archived(lab: Lab) -> None:
     lab.plan()
     backups, archive = lab.scratch / "backups", lab.scratch / "archive"
@@ -78,14 +77,21 @@ def test_a_backup_keeps_the_audit_that_one_admin_has_archived(lab: Lab) -> None:
 
     require(within(60, is_backed_up), "there are no backups")
 
+    lab.order("tenant", "quota", "acme", "--objects", "424242")
     lab.order("audit", "archive", archive, "--node", lab.config("key-1"), "--yes")
-    chain = max(archive.glob("audit/*.chain"), key=os.path.getsize).name
+    chains = {it.name: it.read_bytes() for it in archive.glob("audit/*.chain")}
+    require(b"424242" in b"".join(chains.values()), "the last order was not archived")
     shutil.rmtree(archive)
 
-    require(within(60, lambda: not lab.audit("acme")), "the entries stay on the voters")
+    def is_on_voters() -> bool:
+        return any((lab.data(name) / "audit" / it).exists() for name in VOTERS for it in chains)
+
+    require(within(60, lambda: not is_on_voters()), "the entries stay on the voters")
     lab.order("key", "rotate", "acme")  # Each backup is updated for the new key.
-    is_gone = within(60, lambda: not any(lab.scratch.rglob(chain)), 1)
-    expect(not is_gone, "neither a voter nor a backup has the entries")
+    require(within(60, is_backed_up), "the backups are not updated")
+    for name in VOTERS:
+        kept = {it.name: it.read_bytes() for it in (backups / name).glob("audit/*.chain")}
+        expect(chains.items() <= kept.items(), f"the backup of {name} lacks entries")
 
 
 def test_routine_jobs_displace_no_certificate_of_a_leak(lab: Lab) -> None:

@@ -108,7 +108,6 @@ def test_no_rule_acts_early_though_most_storage_nodes_missed_a_correction(lab: L
     expect(status == 200, "it is gone before its date", sign=status == 404)
 
 
-@open_bug("slow-clocks-delay-date-rules")
 def test_a_date_rule_acts_on_time_after_a_spell_of_slow_clocks(lab: Lab) -> None:
     clock = WallClock(lab)
     plan_short_days(lab)
@@ -135,4 +134,12 @@ def test_a_date_rule_acts_on_time_after_a_spell_of_slow_clocks(lab: Lab) -> None
         return bucket.send("HEAD", key).status == 404
 
     require(within(90, lambda: is_gone("witness")), "no pass has run")
-    expect(within(5, lambda: is_gone("dated")), "it is still there a day after its date")
+
+    def is_warned() -> bool:
+        return "rules-late" in [it["kind"] for it in lab.admin("status")["warnings"]]
+
+    expect(not is_gone("dated"), "the slow clocks may have been the right ones")
+    expect(is_warned(), "nothing shows the delay")
+    lab.order("node", "confirm-clocks", "--yes")
+    expect(within(90, lambda: is_gone("dated")), "it is still there a day after its date")
+    expect(not is_warned(), "the warning stays")

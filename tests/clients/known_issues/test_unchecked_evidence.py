@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import time
 
 import pytest
 from playwright.sync_api import Route
@@ -19,7 +20,6 @@ from .verdicts import expect, open_bug, within
 pytestmark = pytest.mark.time_limit(240)
 
 
-@open_bug("cut-audit-is-called-intact")
 @pytest.mark.parametrize("stop", ["clean", "power-cut"])
 def test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends(
     lab: Lab, stop: str
@@ -35,6 +35,7 @@ def test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends(
     # before it writes the next.
     insist(lab, "tenant", "quota", "acme", "--objects", "7")
     audited(lab, "set-quota", "detail", len(earlier) + 1)
+    time.sleep(4)  # The voters tell control of their chains' lengths each second.
     for name in VOTERS[:2]:
         if stop == "clean":
             lab.dev("stop", name)
@@ -51,6 +52,10 @@ def test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends(
         return not any(word in said for word in ("424242", "audit-gap", "audit-loss"))
 
     expect(not within(60, passes_without_it), "it is called intact, and the order is gone")
+    for name in VOTERS[:2]:
+        lab.order("node", "skip-recovery", name, "--yes")
+    has_word = within(60, lambda: "audit-loss" in lab.order("audit", "list", "--json"))
+    expect(has_word, "the audit does not tell of its loss")
 
 
 @open_bug("archived-export-is-refused")

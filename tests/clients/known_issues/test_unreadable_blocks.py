@@ -55,7 +55,6 @@ def test_a_node_starts_with_a_bad_block_in_its_raft_log(lab: Lab, place: str) ->
     expect(has_started, "the node exits", sign="Input/output error" in lab.log("storage-3"))
 
 
-@open_bug("unreadable-audit-tail-stops-certificates")
 def test_the_audit_is_intact_after_a_failed_append_and_a_crash(lab: Lab) -> None:
     acme(lab)
     lab.settle()

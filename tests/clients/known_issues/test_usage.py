@@ -20,6 +20,7 @@ from cluster import MIB
 from .faults import WallClock, failing
 from .lab import STORAGE, Bucket, Env, Lab
 from .test_rights import add_token
+from .test_keys_and_dates import after_a_reboot
 from .verdicts import require, within
 
 HOUR = 3600
@@ -110,10 +111,10 @@ def test_a_closed_hour_outlasts_its_tenant_and_a_holder(lab: Lab) -> None:
     lab.up(clock.env)
     bucket = lab.bucket("acme")
     expected, worked_at = work(bucket), time.time()
-    lab.dev("down")
-    # To a quarter past, two hours on.
-    clock.shift(int(2 * HOUR + HOUR / 4 - worked_at % HOUR))
-    lab.up(clock.env)
+    with after_a_reboot(lab):
+        # To a quarter past, two hours on.
+        clock.shift(int(2 * HOUR + HOUR / 4 - worked_at % HOUR))
+        lab.up(clock.env)
     assert within(120, lambda: all(hour["closed"] for hour in hours(lab, "acme")[:-1]), every=2)
     *closed, running = hours(lab, "acme")
     assert sums(closed) == expected
@@ -170,9 +171,9 @@ def pass_an_hour_twice(lab: Lab, closed_at: int, read_at: int) -> tuple[Counter[
     end = (int(time.time() - behind) // HOUR + 1) * HOUR
 
     def restart(at: float) -> None:
-        lab.dev("down")
-        clock.shift(int(at - time.time()))
-        lab.up(clock.env)
+        with after_a_reboot(lab):
+            clock.shift(int(at - time.time()))
+            lab.up(clock.env)
 
     def close(minutes: int) -> None:
         restart(end + minutes * 60)
@@ -216,10 +217,10 @@ def test_a_tenants_deletion_leaves_its_earlier_hours_their_bytes(lab: Lab) -> No
     lab.plan()
     lab.up(clock.env)
     lab.bucket("acme").must("PUT", "kept", bytes(MIB))
-    lab.dev("down")
-    # An hour closes at five past, so the one before stays open during the test.
-    clock.shift(int(2 * HOUR + 30 - time.time() % HOUR))
-    lab.up(clock.env)
+    with after_a_reboot(lab):
+        # An hour closes at five past, so the one before stays open during the test.
+        clock.shift(int(2 * HOUR + 30 - time.time() % HOUR))
+        lab.up(clock.env)
     assert within(120, lambda: hours(lab, "acme")[-3]["closed"], every=2)
     lab.order("tenant", "delete", "acme", "--yes")
     last = [(it["byte_hours"], it["complete"]) for it in hours(lab, "acme")[-2:]]
@@ -262,6 +263,18 @@ def test_an_hour_in_which_the_clocks_jumped_is_not_complete(lab: Lab, days: int)
     assert not hours(lab, "acme")[0]["complete"]
 
 
+@pytest.mark.time_limit(240)
+def test_hours_that_the_clocks_skip_while_the_cluster_is_down_are_not_complete(lab: Lab) -> None:
+    clock, right = WallClock(lab), shift_to(20)
+    lab.plan()
+    for hours_ahead, expected in [(0, [True]), (0, [True]), (2, [False] * 3)]:
+        with at(clock, right + hours_ahead * HOUR):
+            lab.up(clock.env)
+            lab.order("tenant", "create", "acme")
+            assert [it["complete"] for it in hours(lab, "acme")] == expected
+            lab.dev("down")
+
+
 @contextmanager
 def after_a_stored_hour(lab: Lab, minutes: int, env: Env) -> Iterator[tuple[Bucket, Env]]:
     """The cluster was off from just before that hour's end until so many minutes after it."""
@@ -271,9 +284,8 @@ def after_a_stored_hour(lab: Lab, minutes: int, env: Env) -> Iterator[tuple[Buck
         lab.up(clock.env)
         bucket = lab.bucket("acme")
         bucket.must("PUT", "key", bytes(MIB))
-    lab.dev("down")
     libraries = " ".join(it["LD_PRELOAD"] for it in (env, clock.env) if it)
-    with at(clock, shift + (5 + minutes) * 60):
+    with after_a_reboot(lab), at(clock, shift + (5 + minutes) * 60):
         env = clock.env | env | {"LD_PRELOAD": libraries}
         lab.up(env)
         yield bucket, env

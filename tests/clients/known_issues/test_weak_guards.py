@@ -53,7 +53,6 @@ def test_many_keys_are_revoked_on_volumes_without_inodes(lab: Lab) -> None:
         expect(done.returncode == 0, f"after {nth}: {done.stderr}", sign="No space" in done.stderr)
 
 
-@open_bug("outage-lengthens-overlap")
 def test_an_overlap_that_began_under_fast_clocks_ends_during_an_outage(lab: Lab) -> None:
     clock, overlap_s = WallClock(lab), 45
     clock.shift(600)

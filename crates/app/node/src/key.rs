@@ -42,6 +42,7 @@ pub struct KeyParts {
     pub(crate) member: Member,
     pub(crate) ring: KeyRing,
     keys: KeyService,
+    pub(crate) audit: Audit,
     _reserve: AbortOnDropHandle<()>,
 }
 
@@ -106,9 +107,9 @@ impl KeyParts {
         };
         let reserve = reserve.keep_for(member.clone());
         let audit = Audit::start(net.clone(), member.clone(), data, host.memory).await?;
-        let keys = KeyService::start(net.clone(), member.clone(), ring.clone(), audit);
+        let keys = KeyService::start(net.clone(), member.clone(), ring.clone(), audit.clone());
         member.start_renewing();
-        Ok(Self { control, member, ring, keys, _reserve: reserve })
+        Ok(Self { control, member, ring, audit, keys, _reserve: reserve })
     }
 
     pub(crate) async fn stop(&self) {

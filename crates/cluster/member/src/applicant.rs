@@ -208,7 +208,7 @@ impl Applicant {
             registered = register => registered?,
             never = self.addresses.keep_asking_for_voters() => never,
         };
-        on_start(registered);
+        on_start(registered.clone());
         note.remove()?;
         let (disk, incarnation) = (self.config.disk.clone(), registered.disk.incarnation);
         if incarnation != found.map_or(Incarnation::FIRST, |mark| mark.incarnation) {
@@ -226,6 +226,8 @@ impl Applicant {
             superseded: self.superseded.clone(),
             stopped_cleanly: registered.stopped_cleanly,
             has_unspent_stop: registered.has_unspent_stop,
+            audit_ends: registered.audit_ends.clone(),
+            stored_clocks: self.stored_clocks,
             finder: Some(self.finder.clone()),
             control_clock: Mutex::new(Some((registered.time, Instant::now()))),
             disks: self.disks.clone(),

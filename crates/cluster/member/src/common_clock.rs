@@ -26,12 +26,14 @@ impl Shared {
 }
 
 impl Member {
-    /// What a signature's age goes by, if this node's clock has stayed behind both those of most
-    /// storage nodes and control's. If it has only just gone back, all clocks may have been corrected.
-    pub fn time_ahead_of_own_clock(&self) -> Option<Timestamp> {
-        if self.shared.clock_kept_up_at.lock().is_some_and(|at| at.elapsed() < MOST_LAG) {
-            return None;
-        }
+    /// Whether this node's clock kept up with the others until lately. If it is behind them now, all
+    /// clocks may have been corrected.
+    pub fn has_clock_lately_kept_up(&self) -> bool {
+        self.shared.clock_kept_up_at.lock().is_some_and(|at| at.elapsed() < MOST_LAG)
+    }
+
+    /// A time that both most storage nodes and control have reached. A signature's age goes by it too.
+    pub fn time_of_others(&self) -> Option<Timestamp> {
         self.common_time().min(self.control_clock().max(self.least_time()))
     }
 

@@ -45,6 +45,9 @@ pub(crate) struct Shared {
     pub start: Start,
     pub stopped_cleanly: bool,
     pub has_unspent_stop: bool,
+    pub audit_ends: std::collections::BTreeMap<String, u64>,
+    /// As the last start left them.
+    pub stored_clocks: Option<crate::boot::Clocks>,
     pub finder: Option<Arc<LeaderFinder>>,
     pub era: Start,
     pub disks: Option<Arc<Disks>>,
@@ -96,6 +99,8 @@ impl Shared {
             start,
             stopped_cleanly: false,
             has_unspent_stop: false,
+            audit_ends: Default::default(),
+            stored_clocks: None,
             finder: None,
             era: Start(0),
             disks: None,
@@ -199,6 +204,17 @@ impl Member {
     /// Whether control recorded a clean stop of this very disk (rule 11).
     pub fn stopped_cleanly(&self) -> bool {
         self.shared.stopped_cleanly
+    }
+
+    /// How many entries of these audit chains an earlier start on this disk has told control that it had.
+    pub fn reported_audit_ends(&self) -> &std::collections::BTreeMap<String, u64> {
+        &self.shared.audit_ends
+    }
+
+    /// Since the last start's clean stop or last renewal. `None` after a reboot.
+    pub fn time_since_last_start(&self) -> Option<Duration> {
+        let stored = self.shared.stored_clocks?;
+        Some(stored.boot?.least_time()?.since(stored.least_time?))
     }
 
     /// Whether the catalog's log is as a clean stop left it. Call it just before opening that log.

@@ -329,6 +329,9 @@ pub struct KeyReport {
     pub overwrites_in_place: Option<bool>,
     #[serde(default, with = "keyfall_types::since_v6")]
     pub kms_use: Option<KmsUse>,
+    /// How many entries it has of each audit chain that has grown in this start.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub audit_ends: std::collections::BTreeMap<String, u64>,
 }
 
 /// What a key node's config says of a KMS.

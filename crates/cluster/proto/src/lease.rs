@@ -121,7 +121,7 @@ pub fn host_challenge(nonce: u64) -> Vec<u8> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WhichProcess;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registered {
     /// To be synced before the node does anything else.
     pub disk: DiskMark,
@@ -133,6 +133,9 @@ pub struct Registered {
     /// [`crate::control::SpendCleanStop`].
     #[serde(default, with = "keyfall_types::since_v8")]
     pub has_unspent_stop: bool,
+    /// The last [`KeyReport::audit_ends`] from this disk.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub audit_ends: std::collections::BTreeMap<String, u64>,
 }
 
 pub const RENEWALS_PER_LEASE: u32 = 5;

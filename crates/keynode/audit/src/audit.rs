@@ -152,6 +152,16 @@ impl Audit {
         self.0.library.awaited.subscribe()
     }
 
+    /// How many entries this voter has of each chain that has grown in this start.
+    pub fn ends(&self) -> BTreeMap<String, u64> {
+        self.0.library.ends_to_report()
+    }
+
+    /// Keeps the chains that were archived after `view`, until this is called with a later one.
+    pub fn erase_only_archived_in(&self, view: Arc<ClusterView>) {
+        self.0.library.erase_only(view);
+    }
+
     pub async fn stop(&self) {
         self.write_counts(|_| true);
         let last = vec![self.own_action("stop", String::new())];

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use aws_lc_rs::digest;
-use keyfall_disk::{Access, Disk, File, Format, frame, unframe};
+use keyfall_disk::{Access, BLOCK_BYTES, Disk, File, Format, frame, unframe};
 use keyfall_proto::audit::{ChainFault, ChainHead};
 use keyfall_types::{TenantId, Timestamp};
 use parking_lot::Mutex;
@@ -124,17 +124,29 @@ impl ChainCopy {
 
     pub fn open(disk: Arc<dyn Disk>, name: String) -> io::Result<Self> {
         let copy = Self::empty(disk, name);
-        copy.load().map(|()| copy)
+        copy.load(None).map(|()| copy)
     }
 
     /// Cuts off a torn write. Any other damage is evidence and stays: the copy then takes no more
     /// entries until it is set aside. After a failure it takes none until this succeeds.
-    pub fn load(&self) -> io::Result<()> {
+    ///
+    /// After a failed sync, ext4 fails each read of the new blocks. Those count as a torn write if
+    /// all the entries that this node is known to have `acknowledged` come before them.
+    pub fn load(&self, acknowledged: Option<u64>) -> io::Result<()> {
         self.unread.store(true, Ordering::Relaxed);
         let file = self.file()?;
         file.drop_cache()?;
         let size = file.size()?;
-        let (index, fault) = self.read_index(file.clone(), size)?;
+        let (mut index, mut fault) = self.read_index(file.clone(), size)?;
+        if fault == Some(ChainFault::Unreadable)
+            && let Some(acknowledged) = acknowledged
+            && let Some(bad) = first_bad_block_of_tail(&*file, size)
+            && let (before, _) = self.read_index(file.clone(), bad)?
+            && before.tip().entries >= acknowledged
+            && before.tip().bytes + PIECE_BYTES as u64 >= size
+        {
+            (index, fault) = (before, Some(ChainFault::Truncated));
+        }
         let end = index.tip().bytes;
         match fault {
             None => {}
@@ -465,6 +477,12 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Of the blocks that the last append can have written.
+fn first_bad_block_of_tail(file: &dyn File, size: u64) -> Option<u64> {
+    let first = size.saturating_sub(PIECE_BYTES as u64).next_multiple_of(BLOCK_BYTES as u64);
+    (first..size).step_by(BLOCK_BYTES).find(|at| file.read_at(&mut [0; BLOCK_BYTES], *at).is_err())
 }
 
 /// After a power cut, the sectors of an append that never reached the disk may read as zeroes.

@@ -60,6 +60,10 @@ pub(crate) struct Library {
     pub given_up: watch::Sender<Option<GivenUp>>,
     is_gap_recorded: AtomicBool,
     proof: Arc<Mutex<Proof>>,
+    /// The entries of each chain that has grown in this start.
+    ends: Mutex<BTreeMap<String, u64>>,
+    /// If set, only the chains that this view shows as archived may be erased.
+    erasable_in: Mutex<Option<Arc<ClusterView>>>,
     /// Locked while the proof is stored there.
     data_dir: Arc<Mutex<Arc<dyn Disk>>>,
     /// False after a failed write.
@@ -81,15 +85,18 @@ impl Library {
             let proof = Proof::open(memory, data.load(proof::FILE).ok().flatten(), start);
             data.folder(FOLDER).map(|disk| (disk, proof))
         };
-        let (disk, proof) = data_dir.run(Queue::Writes, open).await?;
-        let files = disk.clone();
+        let (disk, mut proof) = data_dir.run(Queue::Writes, open).await?;
+        proof.note_reported(member.reported_audit_ends());
+        let proof = Arc::new(Mutex::new(proof));
+        let (files, known) = (disk.clone(), proof.clone());
         let open_all = move || {
             let names = files.list()?;
             let chains = names.iter().filter_map(|name| name.strip_suffix(CHAIN_SUFFIX));
             let open = |name: &str| {
                 let copy = ChainCopy::empty(files.clone(), name.to_owned());
                 // A failure leaves it unread, and each round of fetching tries again.
-                _ = copy.load();
+                let acknowledged = known.lock().exact_entries(name);
+                _ = copy.load(acknowledged);
                 (name.to_owned(), Arc::new(copy))
             };
             let copies: BTreeMap<_, _> = chains.map(open).collect();
@@ -109,7 +116,9 @@ impl Library {
             awaited: watch::Sender::default(),
             given_up: watch::Sender::default(),
             is_gap_recorded: false.into(),
-            proof: Arc::new(Mutex::new(proof)),
+            proof,
+            ends: Mutex::default(),
+            erasable_in: Mutex::default(),
             data_dir: Arc::new(Mutex::new(data_dir)),
             is_proof_stored: false.into(),
             is_wait_skipped: false.into(),
@@ -154,6 +163,18 @@ impl Library {
             format!("entries {} to {} of chain {chain}", entries.start(), entries.end())
         });
         (!lost.is_empty()).then(|| Vec::from_iter(each).join(", "))
+    }
+
+    /// For control. Empty while this voter recovers, so that control keeps what it knew.
+    pub fn ends_to_report(&self) -> BTreeMap<String, u64> {
+        if self.is_recovering() { BTreeMap::new() } else { self.ends.lock().clone() }
+    }
+
+    pub fn erase_only(&self, view: Arc<ClusterView>) {
+        let earlier = self.erasable_in.lock().replace(view.clone());
+        if earlier.is_some_and(|it| it.archived_chains != view.archived_chains) {
+            self.gap_found.notify_one();
+        }
     }
 
     fn is_recovering(&self) -> bool {
@@ -251,6 +272,7 @@ impl Library {
         self.note_append(chain.clone(), trouble);
         let tip = tip?;
         self.proof.lock().raise(&chain, tip.entries)?;
+        self.ends.lock().insert(chain, tip.entries);
         if tip.bytes < offset {
             self.gap_found.notify_one();
         }
@@ -332,7 +354,9 @@ impl Library {
         let _alone = self.fetching.lock().await;
         let view = self.member.view();
         for copy in self.copies().into_iter().filter(|copy| copy.is_unread()) {
-            if let Err(cause) = self.with_copy(&copy.name, Queue::Reads, ChainCopy::load).await {
+            let acknowledged = self.proof.lock().exact_entries(&copy.name);
+            let load = move |copy: &ChainCopy| copy.load(acknowledged);
+            if let Err(cause) = self.with_copy(&copy.name, Queue::Reads, load).await {
                 tracing::warn!(cause, "cannot read audit entries");
             }
         }
@@ -435,6 +459,8 @@ impl Library {
     }
 
     async fn erase_archived(&self, view: &ClusterView) {
+        let erasable_in = self.erasable_in.lock().clone();
+        let view = erasable_in.as_deref().unwrap_or(view);
         for copy in self.copies() {
             let Some(head) = view.archived_chains.get(&copy.name).cloned() else { continue };
             let erase = move |copy: &ChainCopy| copy.erase_if_within(&head);

@@ -116,6 +116,20 @@ impl Proof {
         proof
     }
 
+    /// Control remembers how far the chains went, even if no stored proof does.
+    pub fn note_reported(&mut self, ends: &BTreeMap<String, u64>) {
+        for (chain, entries) in ends {
+            let known = self.acknowledged.entry(chain.clone()).or_default();
+            *known = (*entries).max(*known);
+        }
+    }
+
+    /// All the entries of `chain` that this node has ever acknowledged, if that is known.
+    pub fn exact_entries(&self, chain: &str) -> Option<u64> {
+        let record = self.record.as_ref().filter(|it| it.is_exact)?;
+        Some(record.entries.get(chain).copied().unwrap_or(0))
+    }
+
     /// Of copies that end at `tips`.
     pub fn condition(&self, tips: &BTreeMap<String, Tip>, view: &ClusterView) -> Condition {
         let is_held = |(chain, entries): (&String, &u64)| {

@@ -496,7 +496,15 @@ async fn forward_reports(
             audit_level_with.clear();
         }
         let checked = files.borrow_and_update().clone();
-        member.report_keys(KeyReport { audit_level_with, ..checked.report });
+        let audit_ends = audit.ends();
+        let reported = audit_ends.clone();
+        let has_grown = async {
+            sleep(TELL_EVERY).await;
+            while audit.ends() == reported {
+                sleep(TELL_EVERY).await;
+            }
+        };
+        member.report_keys(KeyReport { audit_level_with, audit_ends, ..checked.report });
         member.report_trouble(Work::Keys, ring.trouble().or(checked.trouble));
         tokio::select! {
             biased;
@@ -504,6 +512,7 @@ async fn forward_reports(
             _ = files.changed() => {}
             _ = level.changed() => {}
             _ = awaited.changed() => {}
+            () = has_grown => {}
             // Control kept only those fields that the older format has.
             _ = views.wait_for(|view| view.format != format) => {}
         }

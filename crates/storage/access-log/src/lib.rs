@@ -56,7 +56,10 @@ impl AccessLog {
         let holder = holder::Holder::open(data_dir, member.clone()).await;
         holder.serve(&net);
         usage::serve(&holder, &net, member.clone());
-        let recorder = Recorder::new(net.clone(), member.clone(), most_bytes);
+        let extents = holder.entries().into_iter().map(|it| it.extent);
+        let last = extents.rev().find(|it| it.id.gateway == member.me());
+        let stop = last.filter(|it| it.is_last && it.id.start.next() == member.start());
+        let recorder = Recorder::new(net.clone(), member.clone(), most_bytes, stop.map(|it| it.to));
         let askers = Arc::new(fetching::Askers::default());
         askers.serve(&net, member.clone());
         member.report_lacks_log(true);

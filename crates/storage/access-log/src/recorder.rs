@@ -44,6 +44,8 @@ pub struct Recorder {
     /// What the log may take of this node's volume.
     most_bytes: u64,
     started: Instant,
+    /// The date at which the last start's stream ended, if that stopped cleanly.
+    stopped_at: Option<Timestamp>,
     allowances: Mutex<Allowances>,
     pending: Mutex<Pending>,
     is_much_pending: Notify,
@@ -194,7 +196,12 @@ impl Segment {
 }
 
 impl Recorder {
-    pub(crate) fn new(net: Net, member: Member, most_bytes: u64) -> Arc<Self> {
+    pub(crate) fn new(
+        net: Net,
+        member: Member,
+        most_bytes: u64,
+        stopped_at: Option<Timestamp>,
+    ) -> Arc<Self> {
         let (lost_records, copies) = (Counter::default(), Gauge::default());
         let mut registry = member.metrics().lock();
         let help = "Records of this gateway's requests that no node has stored";
@@ -211,6 +218,7 @@ impl Recorder {
             member,
             most_bytes,
             started: Instant::now(),
+            stopped_at,
             allowances: Mutex::default(),
             pending,
             is_much_pending,
@@ -363,6 +371,7 @@ impl Recorder {
             if is_first && usage.is_empty() {
                 pending.steps_ahead.clear();
             }
+            pending.steps_ahead.extend(self.hour_of_step_while_down(now).filter(|_| is_first));
             usage.extend(pending.steps_ahead.iter().map(|it| ((*it, STEP_AHEAD), Traffic::NONE)));
             pending.bytes += crate::usage::append(&mut pending.sections, usage);
             let downloads = std::mem::take(&mut pending.downloads);
@@ -409,6 +418,12 @@ impl Recorder {
             self.begin_next(segment, extent.to);
         }
         Some(extent)
+    }
+
+    /// Only the machine's boot clock tells such a step ahead from downtime.
+    fn hour_of_step_while_down(&self, now: Timestamp) -> Option<Hour> {
+        let (stopped_at, down) = self.stopped_at.zip(self.member.time_since_last_start())?;
+        (now.since(stopped_at) >= down + LEAST_CORRECTION).then(|| Hour::of(stopped_at))
     }
 
     fn begin_next(&self, segment: &mut Segment, from: Timestamp) {

@@ -53,6 +53,12 @@ pub enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Say that the nodes' clocks are right, so that an earlier spell of slow ones delays no lifecycle rule
+    ConfirmClocks {
+        /// Do not ask
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Let a restarted node vote without hearing from the other voters. A last resort
     SkipRecovery {
         name: String,
@@ -123,6 +129,11 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             change(&name, action, false, session).await
         }
         Command::RebuildRanges { dry_run, yes } => rebuild_ranges(dry_run, yes, session).await,
+        Command::ConfirmClocks { yes } => {
+            output::confirm(yes, "If the clocks are ahead, lifecycle rules may delete early.")?;
+            let done: Done = session.api()?.post("/confirm-clocks", &()).await?;
+            out.report(&done, || "Lifecycle rules go by the present clocks.")
+        }
         Command::SkipRecovery { name, yes } => {
             output::confirm(
                 yes,

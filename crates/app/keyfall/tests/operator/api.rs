@@ -183,6 +183,7 @@ fn check_administration(check: &mut impl FnMut(&str, &str, Value, u16)) {
     check("POST", "/v1/pki-steps", json!({ "step": "renew", "trust": "0".repeat(16) }), 200);
     check("GET", "/v1/access-keys/at-risk", Value::Null, 200);
     check("POST", "/v1/access-keys/waive", json!({ "tenants": "all", "reason": "A drill" }), 200);
+    check("POST", "/v1/confirm-clocks", Value::Null, 200);
     check("POST", "/v1/access-keys/confirm", Value::Null, 200);
     check("POST", "/v1/access-keys/rotate", json!({ "tenants": "all", "overlap_s": 3600 }), 200);
     check("POST", "/v1/access-keys/successors", json!({ "tenants": "all" }), 200);

@@ -178,8 +178,12 @@ impl Folder {
         backup.0.view.check_backup_key(run).map_err(anyhow::Error::msg)?;
         let has_state = earlier.is_some();
         check_is_there(dir, place, earlier.as_ref(), &backup)?;
-        // A folder whose audit cannot be read still takes the keys.
-        let erasable = chains_in(dir).map(|held| erasable_chains(earlier.as_ref(), &backup, &held));
+        let erasable = match backup_key {
+            // An order to archive proves only that its giver had a copy, so it must not erase this one.
+            BackupKey::Public(..) => Ok(Vec::new()),
+            // A folder whose audit cannot be read still takes the keys.
+            _ => chains_in(dir).map(|held| erasable_chains(earlier.as_ref(), &backup, &held)),
+        };
         // Control may have come from an older backup.
         let newer = earlier.filter(|Backup(it)| backup.0.was_restored_since(it));
         backup.0.note_own_backup(place, BackupStep::Begin, key)?;

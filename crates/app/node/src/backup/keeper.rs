@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use keyfall_audit::Audit;
 use keyfall_control::state::{Backup, KEEPER_ACTOR};
 use keyfall_disk::{Format, Threads};
 use keyfall_keys::{BackupKey, KeyName, KeyRing, KeySource, PublicKey};
@@ -61,6 +62,7 @@ pub(crate) async fn keep_current(
         net: net.clone(),
         member: parts.member.clone(),
         ring: parts.ring.clone(),
+        audit: parts.audit.clone(),
         thread: Threads::new("backup", 1, || keyfall_disk::work_for_disk(BACKUP_DISK))?,
     };
     Ok(Some(AbortOnDropHandle::new(tokio::spawn(keeper.run(control.changes())))))
@@ -106,20 +108,29 @@ struct Keeper {
     net: Net,
     member: Member,
     ring: KeyRing,
+    audit: Audit,
     thread: Threads,
 }
 
 impl Keeper {
     async fn run(self, changes: impl Fn() -> Changes) {
         self.report(BackupHealth::Working);
-        let mut schedule = Schedule::new(Instant::now());
+        let (mut schedule, mut tried_in) = (Schedule::new(Instant::now()), self.member.view());
+        self.audit.erase_only_archived_in(tried_in.clone());
         loop {
             // Control would refuse the update, which is no fault of this backup.
             _ = self.member.watch().wait_for(|view| !view.restoration.awaits_disks).await;
             let (changes, began) = (changes(), Instant::now());
-            if let Some(pass) = schedule.due(changes, began) {
+            let view = self.member.view();
+            let has_new_archive = view.archived_chains != tried_in.archived_chains;
+            let last_chance = has_new_archive.then_some(AuditPass::NewEntries);
+            if let Some(pass) = schedule.due(changes, began).or(last_chance) {
                 let mut update = pin!(self.update(pass, schedule.take_checked_keys(began)));
-                let outcome = match timeout(SLOW_AFTER, &mut update).await {
+                let outcome = timeout(SLOW_AFTER, &mut update).await;
+                // The audit's disk may be filling, so it waits for only one try.
+                self.audit.erase_only_archived_in(view.clone());
+                tried_in = view;
+                let outcome = match outcome {
                     Ok(outcome) => outcome,
                     // It may yet end, so control hears of no failure.
                     Err(_) => {

@@ -79,6 +79,9 @@ pub enum Administration {
     /// The catalog forgets the exposure list that outlasts this deleted tenant.
     #[serde(with = "keyfall_types::only_v8")]
     DropList(String),
+    /// The wall clocks are right, so lifecycle rules may go by them.
+    #[serde(with = "keyfall_types::only_v8")]
+    ConfirmClocks(()),
 }
 
 /// A gateway is about to lift a hold or bypass a retention, and may once this is answered.

@@ -130,6 +130,16 @@ impl ClockHistory {
 }
 
 impl ClusterView {
+    /// What lifecycle rules take off the least time.
+    pub fn lead_of_rules(&self) -> Duration {
+        self.credential_leads.get(&Credential::rules()).copied().unwrap_or_default()
+    }
+
+    /// How late that makes them if the wall clocks are right now, and were behind before.
+    pub fn delay_of_rules(&self) -> Duration {
+        self.clocks.lead().map_or(Duration::ZERO, |lead| self.lead_of_rules().saturating_sub(lead))
+    }
+
     /// What puts a request and a leak in order, whatever the wall clocks do. `None` before format 8.
     ///
     /// A node's reading of the `steady` clock is a little old, and a restore can set that clock back.

@@ -56,6 +56,11 @@ pub async fn change_settings(
     Ok(Json(view.settings.clone()))
 }
 
+pub async fn confirm_clocks(caller: Caller) -> Answer<Done> {
+    caller.refuse_during_upgrade()?;
+    caller.administer(Administration::ConfirmClocks(())).await
+}
+
 pub async fn admins(caller: Caller) -> Json<Vec<String>> {
     Json(caller.admins.names().map(String::from).collect())
 }

@@ -99,6 +99,7 @@ pub(crate) fn routes(node: Arc<Node>, tokens: PathBuf) -> Router {
         .route("/nodes/withdraw", post(nodes::withdraw))
         .route("/nodes/{node}/change", post(nodes::change))
         .route("/nodes/{node}/skip-recovery", post(nodes::skip_recovery))
+        .route("/confirm-clocks", post(administration::confirm_clocks))
         .route("/rebuild-ranges", post(nodes::rebuild_ranges))
         .route("/rotate-root-keys", post(key_nodes::rotate_root_keys))
         .route("/root-keys/{fingerprint}", get(key_nodes::find_root_key))

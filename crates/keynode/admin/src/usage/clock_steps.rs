@@ -1,8 +1,8 @@
 //! Finds the hours whose traffic a gateway may have counted under other hours. It has no socket and
 //! no clock.
 //!
-//! A gateway notes a step ahead while it runs. A step back shows in the dates of its segments. A step
-//! ahead between two starts looks like downtime, until a step back comes before or after it.
+//! A gateway notes a step ahead, and a step back shows in the dates of its segments. A step ahead
+//! across a reboot looks like downtime, until a step back comes before or after it.
 
 use std::collections::BTreeSet;
 

@@ -165,9 +165,22 @@ impl Reporter {
                 .chain(self.unfinished_ca_replacement())
                 .chain(self.suspended_tenants())
                 .chain(self.paused_rules())
+                .chain(self.late_rules())
                 .chain(self.certificates_at_limit())
                 .collect(),
         }
+    }
+
+    fn late_rules(&self) -> Option<Blocker> {
+        /// Rules count in days, so a smaller delay is of no account.
+        const NOTICEABLE: std::time::Duration = std::time::Duration::from_hours(1);
+        let delay = Some(self.state.view.delay_of_rules()).filter(|it| *it >= NOTICEABLE)?;
+        let advice = format!(
+            "The clocks were once {} further behind, so lifecycle rules reach each date that much \
+             late. If the clocks are right now, run `keyfall node confirm-clocks`.",
+            keyfall_types::duration::format(delay)
+        );
+        Some(Blocker::new("rules-late", advice))
     }
 
     fn certificates_at_limit(&self) -> Option<Blocker> {

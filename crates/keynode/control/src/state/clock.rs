@@ -31,6 +31,9 @@ pub struct Clock {
     lag: Option<Duration>,
     /// How far restores have put the steady clock back, because a later era's clock was behind.
     setback: Duration,
+    /// The most downtime that a machine has lately measured, whatever the wall clocks say, and the
+    /// uptime then.
+    measured: Option<(Duration, Duration)>,
 }
 
 impl Clock {
@@ -41,16 +44,18 @@ impl Clock {
             known_downtime: take(&mut stored.known_downtime),
             lag: take(&mut stored.clock_lag),
             setback: take(&mut stored.clock_setback),
+            measured: take(&mut stored.measured_downtime),
         }
     }
 
     pub(super) fn store(self, stored: &mut Stored) {
-        let Self { now, uptime, known_downtime, lag, setback } = self;
+        let Self { now, uptime, known_downtime, lag, setback, measured } = self;
         stored.now = now;
         stored.uptime = uptime;
         stored.known_downtime = known_downtime;
         stored.clock_lag = lag;
         stored.clock_setback = setback;
+        stored.measured_downtime = measured;
     }
 
     pub fn now(&self) -> Timestamp {
@@ -60,10 +65,6 @@ impl Clock {
     pub fn uptime(&self) -> Duration {
         self.uptime
     }
-}
-
-fn lead_of_rules(view: &ClusterView) -> Duration {
-    view.credential_leads.get(&Credential::rules()).copied().unwrap_or_default()
 }
 
 impl Clock {
@@ -77,7 +78,7 @@ impl Clock {
         view.clocks.new_lead(self.comparable_least_time(view)?, wall_clocks)
     }
 
-    /// The lead for lifecycle rules, if the leader should log a higher one. It never falls, so no
+    /// The lead for lifecycle rules, if the leader should log a higher one. Only an order lowers it, so no
     /// one machine may raise it. Either most of all storage nodes must be that far behind, those
     /// that are down included, or most of those that are up and most of all key voters. `of_voters`
     /// has the voters' readings, sorted.
@@ -87,7 +88,7 @@ impl Clock {
         wall_clocks: &[Timestamp],
         of_voters: &[Timestamp],
     ) -> Option<Duration> {
-        let (least_time, old) = (self.comparable_least_time(view)?, lead_of_rules(view));
+        let (least_time, old) = (self.comparable_least_time(view)?, view.lead_of_rules());
         let members = one_of_each_node(view.storage_members().map(|(id, _)| id)).count();
         let with_voters = wall_clocks
             .get(wall_clocks.len() / 2)
@@ -199,6 +200,20 @@ impl Clock {
         self.known_downtime = self.known_downtime.max(time.min(self.now).since(self.steady_now()));
     }
 
+    /// Takes a node's word that `time` has come, and returns the outage that only this shows.
+    pub(super) fn new_outage(&mut self, view: &ClusterView, time: Timestamp) -> Option<Duration> {
+        if view.format < FormatVersion::V8 {
+            return None;
+        }
+        let downtime = time.since(self.steady_now());
+        // Nodes forget what control has not taken, at the rate by which their clocks may gain.
+        let known = self.measured.map_or(downtime, |(measured, at)| {
+            measured.saturating_sub(self.uptime.saturating_sub(at) / 50)
+        });
+        self.measured = Some((known.max(downtime), self.uptime));
+        Some(downtime.saturating_sub(known)).filter(|it| *it > LAG_PRECISION * 2)
+    }
+
     /// The gateways' time, if the leader's clock is ahead of that. No record of the access log that
     /// is made from now on has an earlier date.
     pub(super) fn time_if_leader_is_ahead(&self, view: &ClusterView) -> Option<Timestamp> {
@@ -256,7 +271,7 @@ pub(super) fn note_clock_step(view: &mut ClusterView, step: ClockStep) {
 /// clocks may have been corrected since the backup and be fast again now.
 pub(super) fn take_lead_of_rules(view: &mut ClusterView, later: &ClusterView) {
     if view.format >= FormatVersion::V6 {
-        raise_lead_of_rules(view, lead_of_rules(later));
+        raise_lead_of_rules(view, later.lead_of_rules());
     }
 }
 
@@ -267,8 +282,12 @@ pub(super) fn take_order_of_reads(view: &mut ClusterView, later: &ClusterView) {
     view.clocks.least_stamp = view.clocks.least_stamp.max(later.clocks.least_stamp);
 }
 
+pub(super) fn end_delay_of_rules(view: &mut ClusterView) {
+    set_lead(view, Credential::rules(), view.lead_of_rules() - view.delay_of_rules());
+}
+
 pub(super) fn raise_lead_of_rules(view: &mut ClusterView, lead: Duration) {
-    set_lead(view, Credential::rules(), lead_of_rules(view).max(lead));
+    set_lead(view, Credential::rules(), view.lead_of_rules().max(lead));
 }
 
 fn set_lead(view: &mut ClusterView, credential: Credential, lead: Duration) {

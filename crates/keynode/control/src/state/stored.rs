@@ -95,6 +95,8 @@ pub(super) struct Stored {
     pub went_back_at: Option<Timestamp>,
     #[serde(default, with = "keyfall_types::since_v8")]
     pub former_backup_keys: OrdSet<(String, keyfall_types::Fingerprint)>,
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub measured_downtime: Option<(Duration, Duration)>,
     /// Its bytes are inside `recall`. Only a control that has one sets its clock back.
     #[serde(skip)]
     pub clock_setback: Duration,

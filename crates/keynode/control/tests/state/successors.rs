@@ -191,3 +191,20 @@ fn a_use_under_fast_clocks_before_a_rotation_is_no_use_in_its_overlap() {
     let uses = overlaps(&world.state, TENANT, world.now).map(|it| it.in_use);
     assert_eq!(Vec::from_iter(uses), [false]);
 }
+
+#[test]
+fn an_outage_counts_once_towards_an_overlap_and_only_if_it_came_after_the_rotation() {
+    let hour = Duration::from_hours(1);
+    let mut world = World::new(3);
+    let measure = |world: &mut World, hours: u32| {
+        let least_time = Some(world.state.clock.steady_now().plus(hour * hours));
+        (11..14).for_each(|id| assert!(world.renew_with(id, |it| it.least_time = least_time)));
+    };
+    [0, 5].into_iter().for_each(|hours| measure(&mut world, hours));
+    rotate(&mut world, hour * 10).unwrap();
+    for (hours, left) in [(5, 10), (8, 7), (8, 7), (2, 7)] {
+        measure(&mut world, hours);
+        let end = world.state.view.succession_of("KEY").unwrap().steady_end;
+        assert_eq!(end.since(world.state.clock.steady_now()), hour * left);
+    }
+}

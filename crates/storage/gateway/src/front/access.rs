@@ -46,10 +46,13 @@ pub(super) async fn authenticate(
         return Err(s3_error!(AccessDenied, "The URL expired at {end}, by the cluster's clocks."));
     }
     if claim.expires_at.is_none()
-        && let Some(now) = member.time_ahead_of_own_clock()
+        && let Some(now) = member.time_of_others()
         && now.since(claim.signed_at) > MAX_CLOCK_SKEW
     {
-        return Err(s3_error!(RequestTimeTooSkewed, "The cluster's clocks say {now}."));
+        return Err(match member.has_clock_lately_kept_up() {
+            true => s3_error!(ServiceUnavailable, "The cluster's clocks disagree. Try again."),
+            false => s3_error!(RequestTimeTooSkewed, "The cluster's clocks say {now}."),
+        });
     }
     let key =
         view_for_key(member, id).await?.known_access_key(id).cloned().ok_or_else(unknown_key)?;

@@ -113,6 +113,20 @@ impl Access {
         Ok(())
     }
 
+    /// The steady clock has missed this time, and an overlap's date may be late too.
+    pub(in crate::state) fn count_outage_in_overlaps(
+        &self,
+        view: &mut ClusterView,
+        outage: std::time::Duration,
+    ) {
+        let tenants = view.tenants.iter().filter(|(_, it)| !it.successions.is_empty());
+        for id in Vec::from_iter(tenants.map(|(id, _)| *id)) {
+            for it in view.tenant_mut(id).successions.values_mut() {
+                it.steady_end = it.steady_end.minus(outage);
+            }
+        }
+    }
+
     fn rotate_keys_of(&mut self, cx: &mut Context, tenant: TenantId, rotation: &Rotation) {
         let Rotation { order, overlap, is_for_tenant, successors, .. } = rotation;
         // The gateways judge the end, and the leader's clock may be wrong.

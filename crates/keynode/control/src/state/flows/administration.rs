@@ -6,7 +6,7 @@ use keyfall_proto::settings::SettingsChange;
 
 use crate::state::audit::About;
 use crate::state::context::cx;
-use crate::state::{State, access, incidents, invalid, placement};
+use crate::state::{State, access, clock, incidents, invalid, placement};
 
 impl State {
     pub(in crate::state) fn administer(
@@ -66,6 +66,11 @@ impl State {
             }
             Administration::OpenIncident(stolen) => return self.open_incident(&order, stolen),
             Administration::DropList(tenant) => return self.drop_list(&order, &tenant),
+            Administration::ConfirmClocks(()) => {
+                let delay = keyfall_types::duration::format(self.view.delay_of_rules());
+                clock::end_delay_of_rules(&mut self.view);
+                ("confirm-clocks".into(), format!("lifecycle rules were late by {delay}"))
+            }
             Administration::WaiveSteps(waiver) => return self.waive_steps(&order, waiver),
             Administration::WithdrawNode(node) => return self.withdraw_node(&order.actor, node),
             Administration::PkiStep((step, bundle)) => {

@@ -241,7 +241,12 @@ impl State {
             return false;
         }
         self.evidence.note_erased_keys(cx!(self), &self.members, id);
-        renewal.least_time.into_iter().for_each(|time| self.clock.note_least_time(time));
+        if let Some(time) = renewal.least_time {
+            self.clock.note_least_time(time);
+            if let Some(outage) = self.clock.new_outage(&self.view, time) {
+                self.access.count_outage_in_overlaps(&mut self.view, outage);
+            }
+        }
         renewal.standing.into_iter().for_each(|standing| self.note_standing(id, standing));
         self.members.note_fitness(cx!(self), &self.recovery, &mut self.surveys, id);
         for report in renewal.clean {

@@ -198,7 +198,7 @@ impl Members {
         if view.format < FormatVersion::V2 {
             return on_disk;
         }
-        let given = self.records[&id].registration.map(|(_, answer)| answer.disk.counter);
+        let given = self.records[&id].registration.as_ref().map(|(_, answer)| answer.disk.counter);
         DiskCounter(on_disk.max(given.unwrap_or_default()).0.saturating_add(COUNTERS_PER_START))
     }
 

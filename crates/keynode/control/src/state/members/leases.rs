@@ -62,7 +62,7 @@ impl Members {
 
     /// The answer that the node's latest start got, if that had this nonce.
     pub(in crate::state) fn earlier_answer(&self, id: NodeId, nonce: u64) -> Option<Registered> {
-        let (registered, answer) = self.records.get(&id)?.registration?;
+        let (registered, answer) = self.records.get(&id)?.registration.clone()?;
         (registered == nonce).then_some(answer)
     }
 
@@ -97,7 +97,16 @@ impl Members {
             && kind == NodeKind::Storage
             && !id.is_further_disk()
             && node.membership != Membership::Evicted;
+        // A start that was still recovering has reported none.
+        let mut audit_ends = std::mem::take(&mut record.keys.audit_ends);
+        if let Some((_, earlier)) = &record.registration
+            && audit_ends.is_empty()
+            && earlier.disk.incarnation == node.incarnation
+        {
+            audit_ends.clone_from(&earlier.audit_ends);
+        }
         let answer = Registered {
+            audit_ends,
             disk: DiskMark {
                 cluster: cx.cluster.unwrap_or_default(),
                 incarnation: node.incarnation,
@@ -118,7 +127,7 @@ impl Members {
         if cx.view.format >= FormatVersion::V2 {
             record.keys = KeyReport::default();
         }
-        (record.registration, record.closed) = (Some((nonce, answer)), false);
+        (record.registration, record.closed) = (Some((nonce, answer.clone())), false);
         record.is_outdated = false;
         if !id.is_further_disk() {
             self.pin(cx, recovery, id, token);

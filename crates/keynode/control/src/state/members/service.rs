@@ -133,7 +133,7 @@ impl Members {
         let (node, record) = (&view.nodes[&id], &self.records[&id]);
         let is_evicted = view.is_evicted(id);
         let eviction = record.service.eviction.filter(|_| is_evicted);
-        let (latest_start, down) = match (eviction, record.registration) {
+        let (latest_start, down) = match (eviction, &record.registration) {
             (Some(it), _) => {
                 (it.last_start, Some(Moment { date: it.served_until, stamp: it.stamp }))
             }
