@@ -28,18 +28,20 @@ class Read:
     request_id: str
     true_time: datetime
     nodes_time: datetime
+    steps_before: int
 
 
 class Story:
     def __init__(self, lab: Lab, seed: int) -> None:
-        self.lab, self.random, self.offset = lab, random.Random(seed), 0
+        self.lab, self.random, self.steps = lab, random.Random(seed), [0]
         self.offsets = OFFSETS_S[seed % 2]
         _, self.clock = found_with_clock(lab, [*STORAGE, *VOTERS])
         self.reads = dict[str, list[Read]]()
         self.told = list[str]()
 
     def step(self) -> None:
-        offset = self.offset = self.random.choice([it for it in self.offsets if it != self.offset])
+        offset = self.random.choice([it for it in self.offsets if it != self.steps[-1]])
+        self.steps.append(offset)
         self.told.append(f"clocks at {offset:+}")
         self.clock.shift(offset)
         # A node sees it within a second, and all agree on it a few renewals later.
@@ -63,7 +65,8 @@ class Story:
         def is_read() -> bool:
             answer = bucket.must("GET", key)
             date = parsedate_to_datetime(answer.headers["date"])
-            read = Read(answer.headers["x-amz-request-id"], datetime.now(UTC), date)
+            request_id = answer.headers["x-amz-request-id"]
+            read = Read(request_id, datetime.now(UTC), date, len(self.steps))
             self.reads.setdefault(bucket.tenant.name, []).append(read)
             return True
 
@@ -100,7 +103,9 @@ class Story:
             if "gap" in line and not line["gap"].get("only_refusals")
         ]
         for read in self.reads[tenant]:
-            times = (read.true_time, read.nodes_time)
+            # A gap is dated by the clocks at its ends, and they step during each crash.
+            next_step = self.steps[read.steps_before :][:1]
+            times = [read.nodes_time, *(read.true_time + timedelta(seconds=s) for s in next_step)]
             # The header has whole seconds.
             in_gap = any(a - timedelta(seconds=1) <= it <= b for a, b in gaps for it in times)
             expect(read.request_id in str(log) or in_gap, f"{read} is in none of {gaps}: {said}")
