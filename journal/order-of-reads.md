@@ -33,5 +33,5 @@ The noted steps could not be deleted yet. Records of format 7 have no stamps and
 - A record grows by about 12 bytes before compression, and is encoded twice, into a buffer of its own. That was not measured.
 - After an outage of control between a leak and its order, objects that were read only in that long before the leak, or 30 s more, are null. Slow clocks that were corrected look the same.
 - A step back that falls in a longer outage of control does not show in the stamps. A gap's dates then miss it, if it is over 30 s. `read` is not affected.
-- A gap is dated by the clocks as they stood at its two ends. The general check first demanded the read's true time or its node's date. That failed once in eight runs, when the clocks were 14 s behind at both ends, and 14 s ahead only for the lost read. The gap was in the right place by the clocks that dated its neighbours, and `read` was right. The check now asks for the node's date, or the time by the clocks at the gap's end.
+- A gap is dated by the clocks as they stood at its two ends. The general check first demanded the read's true time or its node's date. That failed in three of 16 runs, when the clocks were 14 s behind at both ends, and 14 s ahead only for the lost read. The gap was in the right place by the clocks that dated its neighbours, and `read` was right. The check now asks for the node's date, or the time by the clocks at the gap's end.
 - A cluster whose clocks are under 3 s behind the operator's is taken to agree with it.

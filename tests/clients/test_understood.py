@@ -361,7 +361,8 @@ def test_a_download_ends_with_its_access_key(tenant: Tenant, s3: S3Client) -> No
         response = connection.getresponse()
         assert response.status == 200
         tenant.cluster.admin("access-key", "revoke", tenant.name, doomed.access_key, "--yes")
-        with pytest.raises(http.client.IncompleteRead):
+        # The node resets the connection if it still has bytes that it has not sent.
+        with pytest.raises((http.client.IncompleteRead, ConnectionResetError)):
             response.read()
 
 

@@ -48,5 +48,5 @@ def test_a_revoked_keys_download_stops_within_its_chunk(lab: Lab) -> None:
 
         lab.order("access-key", "revoke", "acme", bucket.tenant.access_key, "--yes")
 
-        with pytest.raises(IncompleteRead):
+        with pytest.raises((IncompleteRead, ConnectionResetError)):
             download.read()

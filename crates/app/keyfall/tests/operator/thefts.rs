@@ -103,7 +103,7 @@ async fn a_disk_is_recorded_as_stolen_after_its_incident_has_closed() {
     assert_eq!(cluster.json(waive)["closed"], false);
     assert_eq!(step(&cluster, "data-keys")["state"], "waiting");
     assert_eq!(cluster.json("incident waive data-keys --reason Drill --yes")["closed"], true);
-    assert_says(cluster.try_run("key rekey acme --yes"), 0, &["does not cover the storage disks"]);
+    assert_says(cluster.try_run("key rekey acme --yes"), 0, &["exposure list includes them"]);
     let shown = cluster.try_run("certificate show acme");
     assert_says(shown, 0, &["STOLEN: incident 1", "had a copy on it may be exposed"]);
     cluster.run("node resume storage-4");
