@@ -47,7 +47,8 @@ def test_an_audit_that_was_cut_is_not_intact_though_no_proof_names_its_ends(
     lab.dev("up")
 
     def passes_without_it() -> bool:
-        lab.order("audit", "verify")
+        if lab.attempt("audit", "verify").returncode:
+            return False
         said = lab.order("audit", "list", "--json")
         return not any(word in said for word in ("424242", "audit-gap", "audit-loss"))
 
