@@ -12,7 +12,7 @@ from .faults import WallClock
 from .lab import STORAGE, VOTERS, Bucket, Lab
 from .scenes import as_importer, as_undeleted, metrics, with_new_key
 from .test_tenant_limits import document_of, set_rules
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 HOUR = 3600
 DAY = 24 * HOUR

@@ -19,8 +19,8 @@ from cluster import MIB
 
 from .faults import WallClock, failing
 from .lab import STORAGE, Bucket, Env, Lab
-from .test_rights import add_token
 from .test_keys_and_dates import after_a_reboot
+from .test_rights import add_token
 from .verdicts import require, within
 
 HOUR = 3600
