@@ -89,3 +89,22 @@ fn a_zone_that_gets_its_groups_back_makes_few_views_a_second() {
         assert!(most_moves <= 2 * zone.len() && per_s < 6.0, "{most_moves} moves, {per_s} views");
     });
 }
+
+#[test]
+#[should_panic = "open bug: returning-zone-floods-nodes-with-views"]
+fn nodes_that_return_together_share_their_views() {
+    simulate(async {
+        let scene = without_scrubs(18, LONG * 100).await;
+        let cluster = &scene.cluster;
+        let mut zone = cluster.zone_around(scene.nodes[17].id);
+        zone.retain(|node| !node.is_key_node());
+        let up = || zone.iter().filter(|node| cluster.control.view().is_up(node.id)).count();
+        zone.iter().for_each(|node| node.crash(cluster, Crash::Kill));
+        assert!(until(LONG, || up() == 0).await);
+        let before = cluster.control.view().revision;
+        zone.iter().for_each(|node| node.start(cluster));
+        assert!(until(LONG, || up() == zone.len()).await);
+        let views = (cluster.control.view().revision.0 - before.0) as usize;
+        assert!(views < zone.len(), "open bug: returning-zone-floods-nodes-with-views");
+    });
+}
