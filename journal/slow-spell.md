@@ -81,6 +81,7 @@ Each ran once with seed 1, on 100 nodes of 0.2 cores (the test's case), before t
 - Refusing requests for a silent range saves their chunks and their places at the gateway, which the model lacks. It costs some that would have been served late: on 500 nodes, 1.8% from 10 to 15 s after the spell.
 
 **Cost.** A silent relay is passed over after 300 to 400 ms, where it took under 40, and its test says so now. With a hot key's leader and 49 other nodes of 1,000 frozen, read p99 rose from 1,204 to 1,368 ms, and the slowest thousandth of writes from 1,477 to 1,957.
+After a range has returned, new requests can get 503 for up to 1.3 s more, until the overdue one has its answer.
 
 With all of them, `bench/crowd slow-spell` passes on 500 nodes, with 4.25 calls a request against 4.34 before the spell. On 1,000 it has 5.02 against 5.16, and serves all from 10 s after the spell. [Machines](recovery-on-machines.md) recover too.
 

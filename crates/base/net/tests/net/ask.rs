@@ -141,7 +141,10 @@ async fn a_peer_that_answers_no_probe_gets_no_tries_until_it_does() {
         tries.update(|tries| tries + 1);
         Ok::<_, Miss<()>>(())
     };
-    let asks = [ASK, Ask { retries: false, ..ASK }, Ask { lane: Lane::Consensus, ..ASK }];
+    let (once, began) = (Ask { retries: false, ..ASK }, Instant::now());
+    let unasked = net.ask(&once, || vec![peer], attempt).await;
+    assert!(unasked.is_err() && began.elapsed().is_zero(), "its caller has another way");
+    let asks = [ASK, Ask { lane: Lane::Consensus, ..ASK }];
     let answers = join_all(asks.iter().map(|ask| net.ask(ask, || vec![peer], attempt)));
     let (answers, ()) = tokio::join!(answers, async {
         sleep(ms(3000)).await;
