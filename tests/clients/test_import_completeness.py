@@ -1064,3 +1064,28 @@ def test_a_later_run_follows_a_change_to_compliance(minio: Minio, tenant: Tenant
     assert minio.run_import(tenant, source.option)[1] == []
 
     assert tenant.client().get_object_retention(**version)["Retention"] == stronger
+
+
+def test_an_encrypted_folder_arrives_from_a_versioned_bucket(minio: Minio, tenant: Tenant) -> None:
+    source = Source(minio, locked=True)
+    for key, body in {"empty/": b"", "full/": b"text"}.items():
+        source.put(key, Body=body, ServerSideEncryption="AES256")
+
+    counts, problems = minio.run_import(tenant, source.option, "--verify", "--final")
+
+    assert (problems, counts["versions_verified"]) == ([], 2)
+    assert tenant.client().get_object(Bucket=source.name, Key="full/")["Body"].read() == b"text"
+
+
+def test_the_first_request_is_repeated_too(tenant: Tenant) -> None:
+    (store, env), paths = from_keyfall(tenant), list[str]()
+    Source(store, locked=False).put("a")
+
+    def cut_the_first(request: BaseHTTPRequestHandler) -> bool:
+        paths.append(request.path)
+        return len(paths) == 1
+
+    with meddling(store, cut_the_first) as proxy:
+        counts, problems = proxy.run_import(tenant.cluster.new_tenant(), env=env)
+
+    assert (problems, counts["versions_copied"]) == ([], 1)

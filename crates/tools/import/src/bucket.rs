@@ -15,6 +15,7 @@ use crate::{Import, settings};
 /// Settings, each with the element that shows it to be on.
 const VERSIONING: (&str, &str) = ("versioning", "Status");
 const LOCKING: (&str, &str) = ("object-lock", "ObjectLockEnabled");
+const SEALED_ETAG_DIGITS: usize = 96;
 
 pub(crate) struct Bucket {
     pub import: Arc<Import>,
@@ -55,6 +56,11 @@ impl Side<'_> {
                 let again = self.store.download(request(Method::GET)).await;
                 let Err(cause) = again else { return self.store.send(request(Method::HEAD)).await };
                 Err(cause)
+            }
+            // MinIO gives an encrypted folder's ETag still sealed, but not in answer to a GET.
+            Ok(mut answer) if answer.meta().etag.len() >= SEALED_ETAG_DIGITS => {
+                answer.headers = self.store.download(request(Method::GET)).await?.headers;
+                Ok(answer)
             }
             answer => answer,
         }

@@ -20,6 +20,8 @@ use crate::{Import, current, key};
 
 pub(crate) const ONLY_IN_KEYFALL: &str =
     "only Keyfall has it; if the source has deleted it, delete it here too";
+const MAY_BE_CLIENTS: &str =
+    "the source lacks it, and a client may have made it, since the bucket is open";
 const UNLISTED: &str = "the source serves it but leaves it out of a listing, so it is neither \
                         copied nor compared; the source may hide others too";
 
@@ -31,8 +33,8 @@ pub(crate) async fn buckets(import: &Import, of_source: &[String]) -> Result<()>
         let request = || Request::new(Method::GET, name, "").query("max-keys", "1");
         let is_served = import.patiently(|_| is_served(&import.source, request())).await;
         let outcome = match is_served {
-            Ok(false) => allow_emptying(import, name).await.and(unlisted_or_gone(false)),
-            is_served => is_served.and_then(unlisted_or_gone),
+            Ok(false) => allow_emptying(import, name).await.and_then(gone),
+            is_served => is_served.and(Err(Failure::not_carried(UNLISTED))),
         };
         import.note((name, None), outcome)?;
     }
@@ -40,10 +42,10 @@ pub(crate) async fn buckets(import: &Import, of_source: &[String]) -> Result<()>
 }
 
 /// Lets the operator delete each version of a bucket that the source lacks, if it is importing.
-async fn allow_emptying(import: &Import, name: &str) -> Result<(), Failure> {
+async fn allow_emptying(import: &Import, name: &str) -> Result<Gate, Failure> {
     let gate = import.patiently(|target| Gate::of(target, name)).await?;
     if !gate.is_closed {
-        return Ok(());
+        return Ok(gate);
     }
     let mut from = None;
     loop {
@@ -59,7 +61,7 @@ async fn allow_emptying(import: &Import, name: &str) -> Result<(), Failure> {
             .await?;
         from = page.next;
         if from.is_none() {
-            return Ok(());
+            return Ok(gate);
         }
     }
 }
@@ -131,8 +133,8 @@ async fn check_key(bucket: &Arc<Bucket>, store: Store, mut versions: Vec<Entry>)
         if !matches!((store, &is_served), (Store::Source, Ok(false))) {
             bucket.seen.add(std::slice::from_ref(version));
             let outcome = match is_served {
-                Ok(false) => bucket.allow_delete(version).await.and(unlisted_or_gone(false)),
-                is_served => is_served.and_then(unlisted_or_gone),
+                Ok(false) => bucket.allow_delete(version).await.and(gone(bucket.gate)),
+                is_served => is_served.and(Err(Failure::not_carried(UNLISTED))),
             };
             bucket.note(Some(version), outcome)?;
         }
@@ -146,8 +148,8 @@ async fn serves_unseen_object(bucket: &Bucket, listed: &Entry) -> Result<bool, F
     Ok(served.is_some_and(|it| !bucket.seen.has(&Entry { etag: it.meta().etag, ..listed.clone() })))
 }
 
-fn unlisted_or_gone(is_served: bool) -> Result<(), Failure> {
-    Err(Failure::not_carried(if is_served { UNLISTED } else { ONLY_IN_KEYFALL }))
+fn gone(gate: Gate) -> Result<(), Failure> {
+    Err(Failure::not_carried(if gate.is_closed { ONLY_IN_KEYFALL } else { MAY_BE_CLIENTS }))
 }
 
 /// It takes a GET, since the answer to a HEAD has no error code.

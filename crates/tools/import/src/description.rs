@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use http::HeaderMap;
 use jiff::fmt::temporal::Pieces;
-use jiff::{RoundMode, Unit, civil};
+use jiff::{RoundMode, Timestamp, Unit, civil};
 use keyfall_proto::metadata::{is_metadata, kept_value};
 use keyfall_s3_client::{Entry, Error, Method, Request, Response};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -87,6 +87,11 @@ impl Description {
                 .find(|(_, header)| text(headers, header).is_some_and(|it| it != "OFF"))
                 .map(|(name, _)| name),
         })
+    }
+
+    pub fn is_locked(&self, now: Timestamp) -> bool {
+        let has_ended = |it: &Retention| it.until.parse().is_ok_and(|end: Timestamp| end < now);
+        self.is_held || !self.retention.as_ref().is_none_or(has_ended)
     }
 
     /// For one that the copy cannot have. The comparison after the copy then names it.

@@ -54,6 +54,19 @@ pub(crate) fn fates(source: &[Entry], target: &[Entry], is_closed: bool) -> Vec<
     source.iter().enumerate().map(fate).collect()
 }
 
+/// The places in `source` of what a closed bucket would get, once `target` has lost its versions from
+/// `first` on. `None` unless those would all be among them.
+pub(crate) fn to_append_without(
+    source: &[Entry],
+    target: &[Entry],
+    first: usize,
+) -> Option<Vec<usize>> {
+    let (fates, place) = (fates(source, &target[..first], true), finder(source));
+    let is_appended = |nth: usize| fates[nth] == Fate::Appended;
+    let all_return = target[first..].iter().all(|it| place(it).is_some_and(is_appended));
+    all_return.then(|| (0..source.len()).filter(|nth| is_appended(*nth)).collect())
+}
+
 /// Gives a version's place in `history`.
 fn finder(history: &[Entry]) -> impl Fn(&Entry) -> Option<usize> {
     let by_id: BTreeMap<_, _> =
@@ -117,6 +130,15 @@ pub(crate) mod tests {
         let (source, target) = ([version("a", 1), version("b", 3)], [version("gone", 2)]);
         assert_eq!(fates(&source, &target, false), [TooLate, Appended]);
         assert_eq!(fates(&source, &target, true), [TooLate, TooLate]);
+    }
+
+    #[test]
+    fn versions_return_only_if_no_later_one_stays_and_the_source_has_them_all() {
+        let [a, b, c] = [version("a", 1), version("b", 2), version("c", 3)];
+        let source = [a.clone(), b.clone(), c.clone()];
+        assert_eq!(to_append_without(&source, &[a.clone(), c.clone()], 1), Some(vec![1, 2]));
+        assert_eq!(to_append_without(&source, &[a.clone(), c, b.clone()], 2), None);
+        assert_eq!(to_append_without(&source, &[a, b, version("own", 9)], 1), None);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use keyfall_s3_client::{Client, Entry, Method, element};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::again::{self, Flaw};
 use crate::bucket::Bucket;
 use crate::checksum::CHECKSUM;
 use crate::copy::Append;
@@ -21,7 +22,6 @@ use crate::{current, parts, verify};
 
 const UNDOES_CLIENT: &str = "a client or a rule has deleted it in Keyfall or has changed its key, or \
                              the bucket was opened during this run; to copy it all the same, give `--undelete`";
-const COPY_AGAIN: &str = "to copy it again, delete it here and give `--undelete`";
 const TOO_LATE: &str = "it was not copied, since Keyfall has a later version of the key";
 
 struct Key {
@@ -72,27 +72,28 @@ async fn copy_and_compare(key: Key, current: Result<(), Failure>) -> anyhow::Res
         .await;
     let states = std::mem::take(&mut *key.states.lock());
     import.counts.lock().versions_seen += states.len() as u64;
-    let mut is_whole = true;
+    let (mut is_whole, mut flaws) = (true, Vec::new());
     for (version, state) in key.versions.iter().zip(states) {
         let outcome = match state {
-            State::Copied(None) if !import.options.verifies => Ok(()),
+            State::Copied(None) if !import.options.verifies => Ok(None),
             State::Present | State::Copied(_) => key.reconcile(version).await,
-            State::Misplaced => {
-                let why = format!(
-                    "it has another place among the versions than in the source; {COPY_AGAIN}"
-                );
-                key.condemn(version, why).await
-            }
+            State::Misplaced => Ok(Some(Flaw {
+                what: "it has another place among the versions than in the source",
+                dispensable: None,
+            })),
             State::Failed(failure) => Err(failure),
             State::Unknown => {
                 Err(Failure::not_carried("it was not copied, since its key's import failed"))
             }
         };
-        is_whole &= key.bucket.note(Some(version), outcome)?.is_some();
+        let flaw = key.bucket.note(Some(version), outcome)?;
+        is_whole &= matches!(flaw, Some(None));
+        flaws.push(flaw.flatten());
     }
+    again::advise(&key.bucket, &key.versions, &flaws).await?;
     let outdated = key.outdated.lock().take();
     if let Some(null) = outdated {
-        key.bucket.note(Some(&null), key.condemn(&null, ONLY_IN_KEYFALL).await)?;
+        key.bucket.note::<()>(Some(&null), key.condemn(&null, ONLY_IN_KEYFALL).await)?;
     }
     let outcome = match appended {
         Ok(true) if is_whole => current,
@@ -113,7 +114,7 @@ fn copied_without(lost: &str) -> Failure {
 
 impl Key {
     /// Fails with `why`, and lets the operator delete the version.
-    async fn condemn(&self, version: &Entry, why: impl Into<String>) -> Result<(), Failure> {
+    async fn condemn<T>(&self, version: &Entry, why: &str) -> Result<T, Failure> {
         self.bucket.allow_delete(version).await?;
         Err(Failure::not_carried(why))
     }
@@ -159,9 +160,13 @@ impl Key {
                             State::Copied(not_carried)
                         }
                         Err(Target(error)) if error.code() == CHANGED_BY_CLIENT => {
-                            let undeletes = bucket.import.options.undeletes;
-                            let why = if undeletes { TOO_LATE } else { UNDOES_CLIENT };
-                            State::Failed(Failure::not_carried(why))
+                            if !bucket.import.options.undeletes {
+                                // A later version would keep it out of a run with `--undelete`.
+                                let refusal = Failure::not_carried(UNDOES_CLIENT);
+                                self.states.lock()[nth] = State::Failed(refusal);
+                                break;
+                            }
+                            State::Failed(Failure::not_carried(TOO_LATE))
                         }
                         Err(failure) if failure.may_pass() => return Err(failure),
                         Err(failure) => {
@@ -177,7 +182,7 @@ impl Key {
     }
 
     /// Gives a version that Keyfall has the source's tags and locks. It weakens no lock.
-    async fn reconcile(&self, version: &Entry) -> Result<(), Failure> {
+    async fn reconcile(&self, version: &Entry) -> Result<Option<Flaw>, Failure> {
         let (bucket, import) = (&*self.bucket, &self.bucket.import);
         if !version.delete_marker {
             let ((wanted, wanted_bytes), (held, held_bytes)) = tokio::try_join!(
@@ -197,9 +202,10 @@ impl Key {
             } else if wanted.metadata != held.metadata {
                 return self.condemn(version, "its metadata differs").await;
             } else if self.has_other_parts(version).await? {
-                let why =
-                    format!("its parts differ; {COPY_AGAIN}, or give `--without {}`", parts::PARTS);
-                return self.condemn(version, why).await;
+                return Ok(Some(Flaw {
+                    what: "its parts differ",
+                    dispensable: Some(parts::PARTS),
+                }));
             } else if let Some(checksum) = &wanted.checksum
                 && !checksum.is_same(held.checksum.as_ref())
             {
@@ -207,15 +213,16 @@ impl Key {
                 if !checksum.can_be_kept(version, own_parts.as_ref()) {
                     return Err(copied_without(CHECKSUM));
                 }
-                let why =
-                    format!("its checksum differs; {COPY_AGAIN}, or give `--without {CHECKSUM}`");
-                return self.condemn(version, why).await;
+                return Ok(Some(Flaw {
+                    what: "its checksum differs",
+                    dispensable: Some(CHECKSUM),
+                }));
             } else if let Some(lost) = wanted.not_carried {
                 return Err(copied_without(lost));
             }
         }
         import.counts.lock().versions_verified += u64::from(import.options.verifies);
-        Ok(())
+        Ok(None)
     }
 
     async fn has_other_parts(&self, version: &Entry) -> Result<bool, Failure> {

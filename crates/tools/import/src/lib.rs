@@ -3,6 +3,7 @@
 //! It keeps no state. For each key it compares the two stores' versions and appends those that
 //! Keyfall lacks, oldest first, so a run that follows a kill or comes later does only what is left.
 
+mod again;
 mod bucket;
 mod checksum;
 mod copy;
@@ -37,6 +38,7 @@ use crate::gate::Gate;
 use crate::listing::Store;
 pub use crate::opening::open_buckets;
 pub use crate::profile::{follow_profile, public_roots, source_client};
+use crate::retry::Failure;
 
 const BUCKETS_AT_ONCE: usize = 4;
 
@@ -134,8 +136,8 @@ impl Import {
     pub async fn run(self: &Arc<Self>, mut buckets: Vec<String>) -> Result<()> {
         let takes_all = buckets.is_empty();
         if takes_all {
-            buckets =
-                self.source.bucket_names().await.context("cannot list the source's buckets")?;
+            let list = |_| async { self.source.bucket_names().await.map_err(Failure::Source) };
+            buckets = self.patiently(list).await.context("cannot list the source's buckets")?;
         }
         buckets.sort();
         buckets.dedup();

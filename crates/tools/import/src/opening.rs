@@ -1,11 +1,13 @@
 //! Ends a bucket's move: aborts the uploads that runs have left, and opens it to clients.
 
 use anyhow::{Context, Result};
+use futures::TryFutureExt;
 use futures::future::select_ok;
 use keyfall_proto::import::{MOVING, UPLOAD_ID_END};
 use keyfall_s3_client::{Client, Method, Request};
 
 use crate::retry::Failure::{self, Target};
+use crate::retry::repeat;
 
 /// A run that was killed leaves them, and their parts are billed. Another run that is under way
 /// begins its object anew.
@@ -35,14 +37,13 @@ pub(crate) async fn open(target: Client, bucket: &str) -> Result<(), Failure> {
 /// Opens these buckets, or with none all of the tenant's, and returns their names. `targets` must
 /// not be empty.
 pub async fn open_buckets(targets: &[Client], buckets: Vec<String>) -> Result<Vec<String>> {
-    let list = targets
-        .iter()
-        .map(|it| Box::pin(async move { it.bucket_names().await.map(|all| (it, all)) }));
-    let ((target, all), _) = select_ok(list).await.context("cannot list the buckets")?;
+    let ask = |nth: usize| Box::pin(targets[nth].bucket_names().map_ok(move |all| (nth, all)));
+    let list = |_| select_ok((0..targets.len()).map(ask)).map_ok(|it| it.0).map_err(Target);
+    let (quickest, all) = repeat(|| 0, list).await.context("cannot list the buckets")?;
     let buckets = if buckets.is_empty() { all } else { buckets };
     for name in &buckets {
-        let opened = open(target.clone(), name).await;
-        opened.with_context(|| format!("cannot open the bucket {name:?}"))?;
+        let attempt = |nth: usize| open(targets[(quickest + nth) % targets.len()].clone(), name);
+        repeat(|| 0, attempt).await.with_context(|| format!("cannot open the bucket {name:?}"))?;
     }
     Ok(buckets)
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::TryFutureExt;
 use keyfall_s3_client::{Client, Entry, Error};
 use tokio::time::sleep;
 
@@ -104,6 +105,31 @@ impl Failure {
     }
 }
 
+/// Tries while the failure may pass. `attempt` gets the try's number, from 0.
+pub(crate) async fn repeat<T, F>(
+    progress: impl Fn() -> u64,
+    attempt: impl Fn(usize) -> F,
+) -> Result<T, Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    let (mut turn, mut tries) = (0, 0);
+    loop {
+        let before = progress();
+        let failure = match attempt(turn).await {
+            Err(failure) if failure.may_pass() => failure,
+            outcome => return outcome,
+        };
+        let cost = if failure.is_timeout() { TRIES_PER_TIMEOUT } else { 1 };
+        tries = if progress() == before { tries + cost } else { 1 };
+        if tries >= TRIES {
+            return Err(Failure::GivenUp(failure.into()));
+        }
+        sleep((FIRST_PAUSE * (1 << (tries - 1))).min(LONGEST_PAUSE)).await;
+        turn += 1;
+    }
+}
+
 impl Import {
     /// Each try goes to another of Keyfall's nodes.
     pub(crate) async fn patiently<T, F>(&self, attempt: impl Fn(Client) -> F) -> Result<T, Failure>
@@ -122,22 +148,14 @@ impl Import {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let (mut turn, mut tries) = (self.next_target.fetch_add(1, Relaxed), 0);
-        loop {
-            let before = progress();
-            let failure = match attempt(self.targets[turn % self.targets.len()].clone()).await {
-                Err(failure) if failure.may_pass() => failure,
-                outcome => return outcome.inspect(|_| self.given_up.store(0, Relaxed)),
-            };
-            self.keys_have_expired.fetch_or(failure.has_expired_keys(), Relaxed);
-            let cost = if failure.is_timeout() { TRIES_PER_TIMEOUT } else { 1 };
-            tries = if progress() == before { tries + cost } else { 1 };
-            if tries >= TRIES {
-                return Err(Failure::GivenUp(failure.into()));
-            }
-            sleep((FIRST_PAUSE * (1 << (tries - 1))).min(LONGEST_PAUSE)).await;
-            turn += 1;
-        }
+        let first = self.next_target.fetch_add(1, Relaxed);
+        let attempt = |nth: usize| {
+            let target = self.targets[(first + nth) % self.targets.len()].clone();
+            attempt(target).inspect_err(|failure| {
+                self.keys_have_expired.fetch_or(failure.has_expired_keys(), Relaxed);
+            })
+        };
+        repeat(progress, attempt).await.inspect(|_| self.given_up.store(0, Relaxed))
     }
 
     /// Names a failure of a bucket, or of a version in it.
