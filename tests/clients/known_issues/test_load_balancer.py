@@ -53,7 +53,9 @@ def nodes_in_use() -> set[str]:
 
 
 @contextmanager
-def haproxy(lab: Lab, ends_tls: bool, stranger: tuple[int, int] | None = None) -> Iterator[None]:
+def haproxy(
+    lab: Lab, ends_tls: bool, stranger: tuple[int, int] | None = None, host: str = NAME
+) -> Iterator[None]:
     """The shipped file, with this cluster's nodes in place of its examples.
 
     `stranger` is the ports of a server that is listed as `storage-1`, and must not be used.
@@ -69,7 +71,7 @@ def haproxy(lab: Lab, ends_tls: bool, stranger: tuple[int, int] | None = None) -
     config += f"global\n    stats socket 127.0.0.1:{STATS_PORT}\n"
     (file := lab.scratch / "haproxy.cfg").write_text(config)
     env = {"KEYFALL_BIND": f"127.0.0.1:{PORT}", "KEYFALL_CA": str(lab.directory / "ca.pem")}
-    env["KEYFALL_NAME"] = NAME
+    env["KEYFALL_NAME"] = host
     if ends_tls:
         env["KEYFALL_CERTIFICATE"] = str(lab.home("storage-1") / "identity/node.pem")
     # The usual limit of open files is too low for the shipped `maxconn`.
@@ -82,13 +84,13 @@ def haproxy(lab: Lab, ends_tls: bool, stranger: tuple[int, int] | None = None) -
             process.kill()
 
 
-def found(lab: Lab) -> Tenant:
+def found(lab: Lab, host: str = NAME) -> Tenant:
     run(
         *(os.environ["KEYFALL"], "init", "--dir", lab.directory, "--data-dir", "data"),
         *("--key", *["127.0.0.1"] * 3, "--storage", *[f"127.0.0.1@{zone}" for zone in "abc"]),
         # A node that stalls for longer than its lease refuses the requests that it holds.
         "--set=lease=30s",
-        f"--s3-host={NAME}",
+        f"--s3-host={host}",
     )
     for config in map(lab.config, STORAGE):
         listed = f'[s3]\nproxy_protocol_from = ["{BALANCER}"]\n'
@@ -222,6 +224,13 @@ def test_a_server_without_the_nodes_name_is_not_used(lab: Lab, ends_tls: bool) -
     with haproxy(lab, ends_tls, stranger=(of_key_node, of_key_node)):
         for _ in range(6):
             assert raw.send_signed(tenant, "PUT", "/data/a", body=b"a").status == 200
+
+
+@pytest.mark.parametrize("address", [BALANCER, "::1"])
+def test_the_s3_host_may_be_an_address(lab: Lab, address: str) -> None:
+    tenant = found(lab, address)
+    with haproxy(lab, ends_tls=True, host=address):
+        assert raw.send_signed(tenant, "PUT", "/data/a", body=b"a").status == 200
 
 
 def test_only_a_listed_address_may_name_a_client_and_it_must(lab: Lab) -> None:

@@ -28,7 +28,16 @@ pub struct Authority {
     pem: Zeroizing<String>,
 }
 
+/// Marks a host that a certificate has as a DNS name, though it is an IP address.
+const AS_TEXT: &str = "DNS:";
+
 impl Authority {
+    /// `hosts`, and each IP address among them once more as a DNS name, since HAProxy compares only those.
+    pub fn with_addresses_as_names(hosts: &[String]) -> Vec<String> {
+        let addresses = hosts.iter().filter(|it| it.parse::<std::net::IpAddr>().is_ok());
+        hosts.iter().cloned().chain(addresses.map(|it| format!("{AS_TEXT}{it}"))).collect()
+    }
+
     pub fn generate() -> Result<Self, PkiError> {
         // Names differ, so that an old and a new CA can share a trust bundle in any TLS library.
         let name = format!("Keyfall CA {:016x}", rand::random::<u64>());
@@ -180,7 +189,12 @@ fn ca_params(name: &str, cas_below: u8, days: u32) -> Result<CertificateParams, 
 }
 
 fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams, PkiError> {
+    let (as_text, hosts): (Vec<_>, _) = hosts.into_iter().partition(|it| it.starts_with(AS_TEXT));
     let mut params = CertificateParams::new(hosts).map_err(invalid)?;
+    for host in as_text {
+        let name = host[AS_TEXT.len()..].try_into().map_err(invalid)?;
+        params.subject_alt_names.push(rcgen::SanType::DnsName(name));
+    }
     params.distinguished_name.push(DnType::CommonName, name);
     params.not_before = (SystemTime::now() - DAY * BACKDATE_DAYS).into();
     params.not_after = (SystemTime::now() + DAY * days).into();
