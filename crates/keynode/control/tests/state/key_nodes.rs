@@ -249,3 +249,19 @@ fn a_node_that_lacks_what_most_others_have_in_their_configs_is_named() {
         assert_eq!(Vec::from_iter(lacking.filter_map(|it| it.node.as_deref())), named);
     }
 }
+
+#[test]
+fn nodes_that_double_a_cluster_are_named_if_they_lack_a_setting() {
+    use keyfall_proto::control::NodeLoad;
+
+    let mut reporter = World::new(6).reporter();
+    for id in 1..=6 {
+        let set = (id <= 3).then(|| "proxy_protocol_from".into());
+        let load = NodeLoad { s3_settings: Some(set.into_iter().collect()), ..Default::default() };
+        reporter.loads.insert(keyfall_types::NodeId(10 + id), load.into());
+    }
+    let problems = reporter.cluster_status().problems;
+    let lacking = problems.iter().filter(|it| it.kind == "s3-setting-missing");
+    let named = Vec::from_iter(lacking.filter_map(|it| it.node.as_deref()));
+    assert_eq!(named, ["node-14", "node-15", "node-16"]);
+}
