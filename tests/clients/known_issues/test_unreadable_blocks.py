@@ -42,7 +42,6 @@ def leave_a_segment_unread(lab: Lab) -> None:
     lab.settle()
 
 
-@open_bug("unreadable-log-stops-start")
 @pytest.mark.parametrize("place", ["middle", "failed-append"])
 def test_a_node_starts_with_a_bad_block_in_its_raft_log(lab: Lab, place: str) -> None:
     acme(lab, 50)
@@ -53,6 +52,7 @@ def test_a_node_starts_with_a_bad_block_in_its_raft_log(lab: Lab, place: str) ->
     has_started = lab.start("storage-3", env).returncode == 0
 
     expect(has_started, "the node exits", sign="Input/output error" in lab.log("storage-3"))
+    lab.settle()
 
 
 def test_the_audit_is_intact_after_a_failed_append_and_a_crash(lab: Lab) -> None:

@@ -10,6 +10,7 @@ use crate::small_file::without_checksum;
 use crate::{Access, AlignedBuffer, BLOCK_BYTES, Disk, Format};
 
 const PIECE_BYTES: u64 = 256 << 10;
+const TRIES_OF_A_BLOCK: usize = 6;
 const LEAST_PAUSE: Duration = Duration::from_secs(5);
 
 /// Whether the disk will not give these bytes, as opposed to something that the node is short of.
@@ -43,6 +44,54 @@ impl dyn Disk {
         self.open(name, Access::Cached).and_then(|file| file.drop_cache()).ok()?;
         let bytes = self.read_file(name).ok()??;
         without_checksum(&bytes).map(|_| bytes.len() as u64)
+    }
+
+    /// Reads a whole file as the disk has it. A block that the disk keeps refusing, while it gives
+    /// another, reads as wrong bytes. A disk that fails as a whole, or at random, gives an error.
+    pub fn read_despite_bad_blocks(&self, name: &str) -> io::Result<Vec<u8>> {
+        let read = || {
+            let file = self.open(name, Access::Cached)?;
+            file.drop_cache()?;
+            let mut bytes = vec![0; file.size()? as usize];
+            match file.read_at(&mut bytes, 0) {
+                Err(error) if is_refusal(&error) => self.read_each_block(name, &mut bytes)?,
+                read => _ = read?,
+            }
+            Ok(bytes)
+        };
+        read().map_err(self.naming(name))
+    }
+
+    fn read_each_block(&self, name: &str, bytes: &mut [u8]) -> io::Result<()> {
+        let file = self.open(name, Access::Direct)?;
+        let read = |nth: usize| {
+            let mut block = AlignedBuffer::new(BLOCK_BYTES);
+            file.read_at(&mut block, (nth * BLOCK_BYTES) as u64).map(|_| block)
+        };
+        let sound = match read(0) {
+            Err(_) if bytes.len() > BLOCK_BYTES => (bytes.len() - 1) / BLOCK_BYTES,
+            first => first.map(|_| 0)?,
+        };
+        let mut bad_blocks = 0;
+        'blocks: for (nth, wanted) in bytes.chunks_mut(BLOCK_BYTES).enumerate() {
+            for tries in 1..=TRIES_OF_A_BLOCK {
+                match read(nth) {
+                    // The count grows, so that no rhythm of failures spares only these reads.
+                    Err(error) if is_refusal(&error) => {
+                        (0..tries).try_for_each(|_| read(sound).map(drop))?
+                    }
+                    block => {
+                        wanted.copy_from_slice(&block?[..wanted.len()]);
+                        continue 'blocks;
+                    }
+                }
+            }
+            // Zeroes would pass for a block that was never written.
+            wanted.fill(0xff);
+            bad_blocks += 1;
+        }
+        tracing::warn!(file = %self.path().join(name).display(), bad_blocks, "a read has failed");
+        Ok(())
     }
 
     /// What the disk has, whatever the page cache does. Short if the file ends first.

@@ -239,7 +239,7 @@ impl Proof {
     }
 }
 
-fn read_end(memory: &dyn Disk) -> Option<Written> {
+pub fn read_end(memory: &dyn Disk) -> Option<Written> {
     keyfall_disk::unframe(&mut &memory.read_file(END).ok()??[..]).ok()
 }
 

@@ -8,7 +8,8 @@
 //! Numbers are little-endian, and a body is a list of records in postcard. A frame is written only
 //! after the one before it is synced. So a bad frame with a good one anywhere after it was once
 //! synced, and is corruption. A bad last frame is dropped. If whole sectors of it are missing it is
-//! a torn write; if not, it may have been acknowledged, so it is kept as evidence. The salt keeps
+//! a torn write; if not, it may have been acknowledged, so it is kept as evidence, unless the
+//! restart proof ends before it. A block that cannot be read counts as wrong bytes. The salt keeps
 //! users' bytes from passing for a frame. Only the newest file may end in zeroes.
 //!
 //! In a file of version 3 each body is sealed. Checksums are of the sealed bytes, so a wrong key is
@@ -106,20 +107,26 @@ impl Tail {
 }
 
 impl Files {
+    /// `acknowledged` is where the restart proof says that the log ends.
     pub fn open(
         disk: Arc<dyn Disk>,
         must_exist: bool,
         key: Option<Key>,
+        acknowledged: Option<Written>,
     ) -> Result<(Self, Replayed), OpenError> {
         let (mut replayed, mut last_clear) = (Replayed::default(), 0);
         let (oldest, newest, tail) = match checked_numbers(&*disk, must_exist)?[..] {
             [] => (1, 1, create(&*disk, 1, key.clone())?),
             ref numbers @ [.., newest] => {
                 for number in numbers[0]..newest {
-                    let file = replay(&*disk, number, false, &key, &mut replayed)?;
+                    let file = replay(&*disk, number, false, &key, None, &mut replayed)?;
                     last_clear = file.key.map_or(number, |_| last_clear);
                 }
-                (numbers[0], newest, replay(&*disk, newest, true, &key, &mut replayed)?)
+                (
+                    numbers[0],
+                    newest,
+                    replay(&*disk, newest, true, &key, acknowledged, &mut replayed)?,
+                )
             }
         };
         disk.sync_dir()?;
@@ -249,8 +256,7 @@ fn checked_numbers(disk: &dyn Disk, must_exist: bool) -> Result<Vec<u64>, OpenEr
 pub fn read(disk: &dyn Disk, must_exist: bool, key: &Option<Key>) -> Result<Replayed, OpenError> {
     let (numbers, mut replayed) = (checked_numbers(disk, must_exist)?, Replayed::default());
     for number in &numbers {
-        let (name, is_newest) = (name(*number), Some(number) == numbers.last());
-        read_frames(&*disk.open(&name, Access::Cached)?, *number, is_newest, key, &mut replayed)?;
+        read_frames(disk, *number, Some(number) == numbers.last(), key, &mut replayed)?;
     }
     Ok(replayed)
 }
@@ -278,7 +284,7 @@ struct Frames {
 }
 
 fn read_frames(
-    file: &dyn File,
+    disk: &dyn Disk,
     number: u64,
     is_newest: bool,
     key: &Option<Key>,
@@ -286,9 +292,7 @@ fn read_frames(
 ) -> Result<Frames, OpenError> {
     let name = &name(number);
     // The last process may have ended because it could not sync its last frame.
-    file.drop_cache()?;
-    let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(&mut bytes, 0)?;
+    let bytes = disk.read_despite_bad_blocks(name)?;
     let (salt, is_sealed) = read_header(name, &bytes)?;
     let key = is_sealed.then(|| key.clone().ok_or_else(|| other_key(name))).transpose()?;
     let (mut offset, mut digest) = (FILE_HEADER_BYTES, digest());
@@ -323,15 +327,17 @@ fn replay(
     number: u64,
     is_newest: bool,
     key: &Option<Key>,
+    acknowledged: Option<Written>,
     replayed: &mut Replayed,
 ) -> Result<Tail, OpenError> {
     let name = &name(number);
     let file = disk.open(name, Access::Cached)?;
     let Frames { bytes, end: offset, salt, key } =
-        read_frames(&*file, number, is_newest, key, replayed)?;
+        read_frames(disk, number, is_newest, key, replayed)?;
     let mut tail = Tail::holding(&bytes[..offset], key, file, salt);
     if offset < bytes.len() {
-        if !is_torn(&bytes, salt, offset) {
+        let kept = Written { number, bytes: tail.bytes, crc: tail.digest.finalize() };
+        if acknowledged != Some(kept) && !is_torn(&bytes, salt, offset) {
             tracing::warn!(
                 name,
                 offset,
@@ -422,7 +428,7 @@ mod tests {
 
     /// `kept` gains each record that is acknowledged, or that a start has shown.
     fn work(disk: &MemoryDisk, random: &mut SmallRng, kept: &mut BTreeSet<GroupKey>) -> Option<()> {
-        let (mut files, replayed) = match Files::open(Arc::new(disk.clone()), false, None) {
+        let (mut files, replayed) = match Files::open(Arc::new(disk.clone()), false, None, None) {
             Err(OpenError::Io(_)) if disk.has_stopped() => return None,
             opened => opened.unwrap(),
         };
@@ -456,6 +462,50 @@ mod tests {
         assert!(has_shown_damage(&disk.synced_image()).unwrap());
         forget_damage(&disk).unwrap();
         assert!(!has_shown_damage(&disk.synced_image()).unwrap());
+    }
+
+    /// Frames of about two blocks each, and where each ends.
+    fn log_of_three_frames() -> (MemoryDisk, [Written; 3]) {
+        let disk = MemoryDisk::new(1 << 30);
+        let (mut files, _) = Files::open(Arc::new(disk.clone()), false, None, None).unwrap();
+        let ends = [1, 2, 3].map(|nth| {
+            let frame = (0..700).map(|_| Record::Destroyed(GroupKey(u64::MAX - nth), 0));
+            files.append(&Vec::from_iter(frame)).unwrap();
+            files.written()
+        });
+        (disk, ends)
+    }
+
+    /// How many frames a start finds, and whether it suspects a loss.
+    fn start(disk: &MemoryDisk, proof: Option<Written>) -> Result<(usize, bool), OpenError> {
+        let (_, replayed) = Files::open(Arc::new(disk.clone()), true, None, proof)?;
+        Ok((replayed.destroyed.len(), has_shown_damage(disk)?))
+    }
+
+    #[test]
+    fn a_bad_block_is_damage_unless_the_proof_ends_before_it() {
+        let start_without = |byte: &dyn Fn([Written; 3]) -> u64, proof: Option<usize>| {
+            let (disk, ends) = log_of_three_frames();
+            disk.spoil_block(&name(1), byte(ends) as usize);
+            start(&disk, proof.map(|nth| ends[nth]))
+        };
+        assert!(matches!(start_without(&|_| 0, Some(2)), Err(OpenError::Corrupt(_))));
+        assert!(matches!(start_without(&|it| it[0].bytes, Some(2)), Err(OpenError::Corrupt(_))));
+        for (proof, is_suspect) in [(None, true), (Some(2), true), (Some(1), false)] {
+            assert_eq!(start_without(&|it| it[2].bytes - 1, proof).unwrap(), (2, is_suspect));
+        }
+    }
+
+    #[test]
+    fn reads_that_fail_for_a_while_cost_no_frame() {
+        let (disk, _) = log_of_three_frames();
+        for count in 0..40 {
+            disk.fail_next_reads(count);
+            match start(&disk, None) {
+                Err(OpenError::Io(error)) => assert!(error.to_string().contains(&name(1))),
+                started => assert_eq!(started.unwrap(), (3, false)),
+            }
+        }
     }
 
     #[test]

@@ -34,7 +34,7 @@ use self::record::{CleanStop, CompleteLogs, Floors, Record};
 use self::space::LogSpace;
 use crate::engine::{LogEntry, LogId};
 use crate::error::Failure;
-use crate::proof::Proof;
+use crate::proof::{self, Proof};
 use crate::{GroupKey, HostConfig, OpenError, Timing};
 
 /// More than the image of a group without entries takes.
@@ -102,10 +102,12 @@ impl Wal {
         failure: Failure,
     ) -> Result<(Arc<Self>, CleanStop), OpenError> {
         let HostConfig { disk, log_must_exist, log_key, memory, .. } = config.clone();
-        let same_disk = disk.clone();
+        let (same_disk, same_memory) = (disk.clone(), memory.clone());
         let open = move || {
             let space = LogSpace::new(&*same_disk);
-            Files::open(same_disk, log_must_exist, log_key).map(|opened| (opened, space))
+            let acknowledged = same_memory.as_deref().and_then(proof::read_end);
+            Files::open(same_disk, log_must_exist, log_key, acknowledged)
+                .map(|opened| (opened, space))
         };
         let ((files, mut replayed), space) = disk.run(WRITES, open).await?;
         let same_disk = disk.clone();
