@@ -6,6 +6,8 @@
 
 **Cause.** `remove_orphans` calls `time_unchanged` before it tries the lock. So the ten minutes run while the idle node is alive.
 
-**Proposed fix.** Try the lock first, and delete the file `seen` if the folder is locked or claimed.
+**Fix.** It tries the lock first, and a node that claims its proof deletes the note of when it was seen.
 
-**Test.** `test_a_neighbours_start_leaves_the_proof_of_a_node_that_has_just_crashed` is expected to fail.
+**Cost.** An orphan's proof may stay for one more start.
+
+**Test.** `test_a_neighbours_start_leaves_the_proof_of_a_node_that_has_just_crashed` was the expected failure.

@@ -85,7 +85,6 @@ def test_no_eviction_stops_ranges_unasked(lab: Lab) -> None:
     )
 
 
-@open_bug("neighbour-removes-fresh-proof")
 def test_a_neighbours_start_leaves_the_proof_of_a_node_that_has_just_crashed(lab: Lab) -> None:
     """As in containers, the neighbour shares the folder of proofs, and sees no other's data."""
     proofs, uptime = lab.scratch / "proofs", lab.scratch / "uptime"

@@ -102,9 +102,9 @@ def mount_volume(point: Path) -> Path:
     return Path(f"/proc/{os.getpid()}/fd/{os.open(point, os.O_RDONLY)}/keyfall")
 
 
-def start_under_unit(lab: Lab, name: str, writable: Path) -> None:
+def start_under_unit(lab: Lab, name: str, writable: Path, *options: str) -> None:
     sandbox = ("unshare", "--mount", "--propagation", "unchanged", "bash", "-ec", AS_UNIT, writable)
-    run(*sandbox, os.environ["KEYFALL"], "dev", "start", name, "--dir", lab.directory)
+    run(*sandbox, os.environ["KEYFALL"], "dev", "start", name, "--dir", lab.directory, *options)
 
 
 def sizes(folder: Path, pattern: str) -> dict[Path, int]:
@@ -218,3 +218,26 @@ def test_a_disk_with_large_sectors_is_refused_for_that_cause(lab: Lab) -> None:
     lab.attempt("dev", "start", "storage-1", "--no-wait", "--dir", lab.directory)
 
     expect(within(20, lambda: "sectors are too large" in lab.log("storage-1")), "it is not refused")
+
+
+def test_a_disk_that_is_mounted_late_starts_under_the_unit(lab: Lab) -> None:
+    """The unit has bound the bare folder onto itself, and the disk then hides that mount."""
+    run("mount", "--make-rshared", "/")
+    found_with(lab, "--disks=2")
+    node, point, volume = "storage-1", lab.scratch / "a", lab.scratch / "volume"
+    lab.dev("stop", node)
+    run("cp", "-a", f"{lab.home(node)}/disk-1/.", mount_volume(volume))
+    config = lab.config(node)
+    config.write_text(config.read_text().replace('"disk-1"', f'"{point}/keyfall"'))
+    (point / "keyfall").mkdir(parents=True)
+    run("mount", "--bind", volume, point)
+    lab.up()
+    lab.dev("stop", node)
+    run("umount", "--lazy", point)
+    start_under_unit(lab, node, point / "keyfall", "--no-wait")
+    require(within(60, lambda: refused(lab, "mount-missing")), "it takes the bare folder")
+
+    run("mount", "--bind", volume, point)
+
+    is_up = within(40, lambda: lab.member(node)["disks"][1]["up"])
+    expect(is_up, "the disk stays down", sign="no longer a mount" in lab.log(node))

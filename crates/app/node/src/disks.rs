@@ -189,7 +189,11 @@ impl Keeper {
             "{path} is missing; mount the disk, or make it on a new one"
         );
         let is_mount = match dir.parent().zip(dir.file_name()) {
-            Some((above, name)) => RealDisk::read_only(above)?.is_mount(&name.to_string_lossy()),
+            Some((above, name)) => {
+                let (above, name) = (RealDisk::read_only(above)?, name.to_string_lossy());
+                // systemd binds a bare folder onto itself, and a disk that is mounted above hides that.
+                above.is_mount(&name) && above.depth_of(&name).is_none_or(|depth| depth >> 16 == 0)
+            }
             None => false,
         };
         ensure!(

@@ -22,7 +22,7 @@ const SHARED_MEMORY: &str = "/dev/shm";
 const USER_PREFIX: &str = "keyfall-";
 /// Has the boot's id, a line break, and the data directory's path.
 const ORIGIN: &str = "origin";
-/// Has the boot clock's seconds when a proof was first seen as it is, a line break, and its files' dates.
+/// Has the boot clock's seconds when an unheld proof was first seen as it is, a line break, and its files' dates.
 const SEEN: &str = "seen";
 const UPTIME: &str = "/proc/uptime";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -68,6 +68,7 @@ impl ProofFolder {
         make_private(&folder)?;
         let lock = File::open(&folder)?;
         lock.try_lock().context("another process has this node's proof")?;
+        _ = fs::remove_file(folder.join(SEEN));
         let boot = fs::read_to_string(BOOT_ID).context("the boot has no id")?;
         let origin = [boot.trim().as_bytes(), b"\n", data_dir.as_os_str().as_bytes()].concat();
         if fs::read(folder.join(ORIGIN)).ok().as_ref() != Some(&origin) {
@@ -110,7 +111,7 @@ fn make_private(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Removes the proofs that nobody has written for `idle`, and whose data directories are gone.
+/// Removes the proofs that nobody has held or written for `idle`, and whose data directories are gone.
 fn remove_orphans(own: &Path, idle: Duration) {
     // The wall clock may have jumped, so this only saves a closer look at most proofs.
     let seems_idle = |path: &Path| {
@@ -121,9 +122,9 @@ fn remove_orphans(own: &Path, idle: Duration) {
         let origin = fs::read(folder.join(ORIGIN)).unwrap_or_default();
         let data_dir = origin.splitn(2, |byte| *byte == b'\n').nth(1).unwrap_or_default();
         if let Ok(false) = Path::new(std::ffi::OsStr::from_bytes(data_dir)).try_exists()
-            && time_unchanged(&folder).is_ok_and(|time| time >= Some(idle))
             && let Ok(lock) = File::open(&folder)
             && lock.try_lock().is_ok()
+            && time_unchanged(&folder).is_ok_and(|time| time >= Some(idle))
         {
             _ = fs::remove_dir_all(&folder);
         }
@@ -247,9 +248,9 @@ mod tests {
             folder.try_exists().unwrap()
         };
         fs::remove_dir(machine.1.path()).unwrap();
-        assert!(survives(Duration::ZERO), "it is seen for the first time");
-        assert!(survives(Duration::ZERO), "its node runs");
+        assert!(survives(Duration::ZERO) && survives(Duration::ZERO), "its node runs");
         drop(running);
+        assert!(survives(Duration::ZERO), "it is seen without its node for the first time");
         assert!(survives(KEEP_ORPHANS_FOR));
         fs::create_dir(machine.1.path()).unwrap();
         assert!(survives(Duration::ZERO), "its node may start again");
