@@ -164,7 +164,6 @@ def test_a_node_whose_disk_was_once_replaced_is_drained_after_a_write_off(lab: L
     )
 
 
-@open_bug("small-deletes-free-nothing")
 def test_a_small_tenants_deletes_free_its_space(lab: Lab) -> None:
     """A larger tenant deletes after it, and shows that there has been time."""
     lab.found("delete_grace=1s")

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
+use keyfall_disk::BLOCK_BYTES;
 use keyfall_store::{MAX_SEGMENT_COPIES, Phase, SegmentInfo, SegmentKey};
 use keyfall_types::KeyVersion;
 use tokio::time::Instant;
@@ -16,6 +17,8 @@ const MAX_STEP_SOURCES: usize = 128;
 const MERGE_FAN_IN: usize = 8;
 /// What a hard disk reads in about the time of a seek.
 const LEAST_BYTES_IN_ORDER: u64 = 1 << 20;
+/// For less than this, no open segment is sealed early.
+const LEAST_FREED_BYTES: u64 = 32 << 10;
 
 /// Segments whose live copies fit one new segment.
 pub type Step = Vec<SegmentInfo>;
@@ -114,6 +117,14 @@ pub fn to_punch(segments: &[SegmentInfo], segment_bytes: u64, fullness: Fullness
     segments.iter().copied().filter(|s| is_tight && is_worth_it(s)).collect()
 }
 
+/// Padding alone must not seal the segment of a key that gets few writes. Deleted copies may, since
+/// `delete_grace` has to pass before the key's next segment has any.
+fn is_worth_sealing(open: &SegmentInfo, segment_bytes: u64) -> bool {
+    let most_padding_bytes = open.live_copies * BLOCK_BYTES as u64;
+    open.dead_bytes() > segment_bytes / 64
+        || open.dead_copies > 0 && open.dead_bytes() > most_padding_bytes + LEAST_FREED_BYTES
+}
+
 /// Keeps sealed segments at least two thirds live, more on a full disk, and the small ones of a key few.
 pub fn compaction(
     segments: Vec<SegmentInfo>,
@@ -129,7 +140,10 @@ pub fn compaction(
         let is_small = segment.live_bytes < segment_bytes / 4
             && segment.live_copies < MAX_SEGMENT_COPIES as u64 / 4;
         match segment.phase {
-            Phase::Open if dead as f64 > 1.5 * dead_allowed && dead > segment_bytes / 64 => {
+            Phase::Open
+                if dead as f64 > 1.5 * dead_allowed
+                    && is_worth_sealing(&segment, segment_bytes) =>
+            {
                 plan.seal.push(key);
             }
             Phase::Sealed if segment.live_copies == 0 || dead as f64 > dead_allowed => {
@@ -229,6 +243,25 @@ mod tests {
         let mut left = sweep_order(segments.collect(), &lacked);
         let runs = [(); 3].map(|()| ids(&next_run(&mut left, 64 * MIB, &lacked)).concat());
         assert_eq!(runs, [vec![2, 3], vec![1], vec![0, 4]]);
+    }
+
+    #[test]
+    fn a_small_open_segment_is_sealed_for_deleted_copies_and_not_for_padding() {
+        let ample = Fullness { stored_bytes: MIB, spare_bytes: 200 * MIB, part_bytes: u64::MAX };
+        let is_sealed = |live_copies, dead_copies| {
+            let (phase, file_bytes, live_bytes) = (Phase::Open, 400_000, live_copies * 100);
+            let open = SegmentInfo {
+                phase,
+                file_bytes,
+                live_bytes,
+                live_copies,
+                dead_copies,
+                ..segment(1, 0, 0, 0)
+            };
+            !compaction(vec![open], 64 * MIB, ample).seal.is_empty()
+        };
+        assert!(is_sealed(0, 4) && is_sealed(3, 1));
+        assert!(!is_sealed(98, 0) && !is_sealed(97, 1));
     }
 
     #[test]
