@@ -8,7 +8,7 @@ A model-run test of the core found it, with `core-no_inodes_stop_revocation_and_
 
 **Fix.** [The ballast holds some](no-inodes-stop-ranges.md). A key node with under 32 free inodes reports no free bytes, so `status` shows `disk-filling`, which now names inodes. A catalog's own volume reports them too.
 
-**Limit.** Each new key keeps an inode, so the reserve lasts for about 30 of them.
+**Limit.** Each new key keeps an inode, so the reserve lasted for about 30 of them, until it [grew with the tenants](spare-inodes-run-out.md).
 
 **Tests.** `test_a_key_is_revoked_on_volumes_without_inodes` was an expected failure, and now also demands the warning. `test_a_job_ends_on_volumes_without_inodes` covers the storage nodes.
 

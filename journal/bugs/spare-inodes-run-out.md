@@ -6,6 +6,8 @@
 
 **Cause.** Each new key keeps an inode, and [the reserve](no-inodes-stop-revocation.md) has a fixed number.
 
-**Proposed fix.** Keep as many spare inodes as there are tenants.
+**Fix.** From format 8, a key node's reserve has one more for each tenant. It takes those only while 4,096 stay free. Earlier releases would list the further files, so they wait for the format.
 
-**Test.** `test_many_keys_are_revoked_on_volumes_without_inodes` is expected to fail.
+**Cost.** One empty file for each tenant, on each of a key node's volumes.
+
+**Test.** `test_many_keys_are_revoked_on_volumes_without_inodes` was the expected failure.

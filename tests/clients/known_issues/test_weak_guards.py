@@ -36,7 +36,6 @@ def test_names_get_a_new_sealing_key_after_every_key_has_leaked(lab: Lab) -> Non
     expect(not leaked & sealing_keys(), "names are still sealed under the leaked key")
 
 
-@open_bug("spare-inodes-run-out")
 def test_many_keys_are_revoked_on_volumes_without_inodes(lab: Lab) -> None:
     tenants = [f"t{n}" for n in range(64)]
     lab.plan()

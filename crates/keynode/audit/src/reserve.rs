@@ -115,7 +115,10 @@ impl Reserve {
 
     /// The same, and puts the free space in the node's renewals and metrics.
     pub fn keep_for(self, member: Member) -> AbortOnDropHandle<()> {
+        let ballasts = Vec::from_iter(self.0.iter().map(|volume| volume.ballast.clone()));
         self.keep(move |Space { total_bytes, free_bytes }| {
+            let spare_inodes = member.view().inodes_for_revocations();
+            ballasts.iter().for_each(|ballast| ballast.hold_further_inodes(spare_inodes));
             let stored_bytes = total_bytes.saturating_sub(free_bytes);
             member.update_load(|load| {
                 (load.stored_bytes, load.free_bytes) = (stored_bytes, free_bytes)

@@ -19,6 +19,10 @@ const TEND_EVERY: Duration = Duration::from_millis(250);
 const MOST_GROWTH_STEPS: u64 = 32;
 /// For files that are not made through a [`Disk`], and so get none from here.
 const INODES_LEFT: u64 = 4;
+/// Further inodes are taken only while this many stay free.
+const AMPLE_INODES: u64 = 4096;
+/// An essential write may wait for one round of tending.
+const MOST_INODES_AT_ONCE: u64 = 128;
 
 fn spare_name(number: u64) -> String {
     format!("{BALLAST}-{number}")
@@ -26,7 +30,8 @@ fn spare_name(number: u64) -> String {
 
 /// Whether this file only holds an inode. No listing shows those, so nothing else need know of them.
 pub(crate) fn is_spare(name: &str) -> bool {
-    name.starts_with(BALLAST) && (0..HEADROOM_INODES).any(|number| spare_name(number) == name)
+    let number = name.strip_prefix(BALLAST).and_then(|rest| rest.strip_prefix('-')?.parse().ok());
+    number.is_some_and(|number| spare_name(number) == name)
 }
 
 pub struct Ballast {
@@ -37,6 +42,7 @@ pub struct Ballast {
     is_solid: Mutex<bool>,
     /// The numbers of the empty files.
     spares: Mutex<BTreeSet<u64>>,
+    further_inodes: AtomicU64,
     lacks_inodes: AtomicBool,
 }
 
@@ -47,18 +53,22 @@ impl Ballast {
         let bytes = folder.open(BALLAST, Access::Cached).and_then(|file| file.size()).unwrap_or(0);
         let is_there = |number: &u64| folder.file_id(&spare_name(*number)).is_some();
         let spares = match folder.free_inodes()? {
-            Some(_) => (0..HEADROOM_INODES).filter(is_there).collect(),
+            Some(_) => {
+                let further = (HEADROOM_INODES..).take_while(is_there);
+                (0..HEADROOM_INODES).filter(is_there).chain(further).collect()
+            }
             None => BTreeSet::new(),
         };
         let ledger = folder.ledger();
         let mut slot = ledger.ballast.lock();
         let ballast = slot.upgrade().unwrap_or_else(|| {
-            let (is_solid, lacks_inodes) = Default::default();
+            let (is_solid, further_inodes, lacks_inodes) = Default::default();
             Arc::new(Self {
                 folder: folder.clone(),
                 bytes: bytes.into(),
                 is_solid,
                 spares: Mutex::new(spares),
+                further_inodes,
                 lacks_inodes,
             })
         });
@@ -93,6 +103,11 @@ impl Ballast {
         spare.is_some_and(|number| self.folder.remove(&spare_name(number)).is_ok())
     }
 
+    /// From the next [`Self::tend`] on, it holds so many more inodes than usual.
+    pub fn hold_further_inodes(&self, count: u64) {
+        self.further_inodes.store(count, Relaxed);
+    }
+
     /// As of the last [`Self::tend`].
     pub fn lacks_inodes(&self) -> bool {
         self.lacks_inodes.load(Relaxed)
@@ -100,10 +115,13 @@ impl Ballast {
 
     /// Takes back what the node has freed, before another program does.
     fn take_inodes(&self) -> io::Result<()> {
-        let held = self.spares.lock().clone();
-        if held.len() < HEADROOM_INODES as usize {
-            let to_take = self.folder.free_inodes()?.unwrap_or(0).saturating_sub(INODES_LEFT);
-            let missing = (0..HEADROOM_INODES).filter(|number| !held.contains(number));
+        let wanted = HEADROOM_INODES + self.further_inodes.load(Relaxed);
+        if self.spares.lock().len() < wanted as usize {
+            let (held, free) =
+                (self.spares.lock().clone(), self.folder.free_inodes()?.unwrap_or(0));
+            let wanted = if free > AMPLE_INODES { wanted } else { HEADROOM_INODES };
+            let to_take = free.saturating_sub(INODES_LEFT).min(MOST_INODES_AT_ONCE);
+            let missing = (0..wanted).filter(|number| !held.contains(number));
             for number in missing.take(to_take as usize) {
                 match self.folder.create(&spare_name(number), Access::Cached) {
                     // The volume serves without them.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyfall_types::{NodeId, WholeNode};
+use keyfall_types::{FormatVersion, NodeId, WholeNode};
 
 use super::{ClusterView, Node, NodeKind};
 
@@ -44,6 +44,12 @@ impl Node {
 }
 
 impl ClusterView {
+    /// What a key node keeps spare, since each revocation makes a key file. Earlier releases would
+    /// list the files that hold them.
+    pub fn inodes_for_revocations(&self) -> u64 {
+        if self.format >= FormatVersion::V8 { self.tenants.len() as u64 } else { 0 }
+    }
+
     pub fn node_name(&self, node: WholeNode) -> &str {
         self.nodes[&node.first_disk()].node_name()
     }
