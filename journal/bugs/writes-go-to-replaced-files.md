@@ -14,6 +14,6 @@
 
 **An independent test then found** that a stale copy passed unnoticed if no write followed. The node vouched for the records through its descriptor, so replacing one node's files after another lost them. The look every 30 s now checks the open descriptors too (`test_a_node_fetches_what_a_stale_copy_of_its_segment_lacks`).
 
-**Left.** Stale copies on every node of a group within 30 s are disks that all went back. A segment whose descriptor has left the cache is found only by a read or the scrub.
+**Left.** Stale copies on every node of a group within 30 s are disks that all went back. The check of descriptors later [gave way to one of every file](replaced-closed-segment.md).
 
 **Tests.** `test_writes_outlast_files_that_were_replaced_by_copies` and `test_orders_outlast_logs_that_were_replaced_by_copies` failed on 0.4.0 in all four cases. `a_sync_succeeds_only_while_the_name_leads_to_the_file` has four kinds of slip.

@@ -8,6 +8,7 @@ import platform
 import shutil
 import struct
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -67,19 +68,27 @@ def test_writes_outlast_files_that_were_replaced_by_copies(lab: Lab, files: str,
     expect(not lost, f"acknowledged objects are lost: {lost}")
 
 
-def test_a_node_fetches_what_a_stale_copy_of_its_segment_lacks(lab: Lab) -> None:
-    """No write follows the replacement, so no sync finds it."""
-    bucket, data = acme(lab, 5), lab.data("storage-1")
+@pytest.mark.parametrize("slip", ["small", "large", "restarted", "in-place"])
+def test_a_node_fetches_what_a_stale_copy_of_its_segment_lacks(lab: Lab, slip: str) -> None:
+    """No write follows the replacement, so no sync finds it. Only small objects' files stay open."""
+    bucket, data, size = acme(lab), lab.data("storage-1"), 9000 if slip == "small" else 100_000
+    bucket.store(5, size)
 
     def copies() -> int:
         return sum(it["copies"] for it in lab.admin("inspect", str(data)))
 
     require(within(60, lambda: copies() >= 5), "the node lacks the first copies")
     stale = {file: shutil.copy2(file, lab.scratch) for file in data.rglob("*.seg")}
-    bucket.store(20, prefix="later")
+    bucket.store(20, size, prefix="later")
     require(within(60, lambda: copies() >= 25), "the node lacks the later copies")
+    if slip == "restarted":
+        lab.dev("stop", "storage-1")
+        lab.up()
+    lab.settle()
+    # A file of large objects is closed within a second.
+    time.sleep(3)
     for file, copy in stale.items():
-        Path(copy).rename(file)
+        (shutil.copyfile if slip == "in-place" else os.rename)(copy, file)
 
     expect(within(120, lambda: copies() >= 25), "the node vouches for copies that it lacks")
 

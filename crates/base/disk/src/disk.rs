@@ -128,11 +128,21 @@ pub trait Disk: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// A number that a file keeps for life, and that a copy of it lacks unless the whole device was
-    /// copied. `None` if that is not known.
-    fn file_id(&self, _name: &str) -> Option<u64> {
+    /// `None` if that is not known.
+    fn stat(&self, _name: &str) -> Option<Stat> {
         None
     }
+    fn file_id(&self, name: &str) -> Option<u64> {
+        self.stat(name).map(|stat| stat.id)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Stat {
+    /// A number that a file keeps for life, and that a copy of it lacks unless the whole device was
+    /// copied.
+    pub id: u64,
+    pub bytes: u64,
 }
 
 pub trait File: Send + Sync {
@@ -147,10 +157,6 @@ pub trait File: Send + Sync {
     /// no longer leads to it, since no later start would read these bytes.
     #[track_caller]
     fn sync(&self) -> io::Result<()>;
-    /// Whether a sync would fail with [`REPLACED`].
-    fn is_replaced(&self) -> bool {
-        false
-    }
     /// See [`crate::drop_cache`].
     fn drop_cache(&self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

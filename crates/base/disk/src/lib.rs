@@ -18,7 +18,7 @@ mod text;
 mod threads;
 
 pub use buffer::AlignedBuffer;
-pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, REPLACED, SET_ASIDE, Space};
+pub use disk::{Access, BLOCK_BYTES, Disk, File, Job, Queue, REPLACED, SET_ASIDE, Space, Stat};
 pub use ledger::{BALLAST, Balance, Ballast, Class, Earmark, Ledger, Reserved};
 pub use lost_and_found::take_over_lost_and_found;
 #[cfg(feature = "memory")]

@@ -17,7 +17,8 @@ use crate::mounts::{check_host_has, depth_below, folders_beside, is_mount_point,
 use crate::numbers::{self, Counted};
 use crate::pending::watch;
 use crate::{
-    Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, REPLACED, Space, Threads,
+    Access, AlignedBuffer, BLOCK_BYTES, Disk, File, Job, Ledger, Queue, REPLACED, Space, Stat,
+    Threads,
 };
 
 const FOREGROUND_THREADS: usize = 16;
@@ -404,11 +405,12 @@ impl Disk for RealDisk {
         folders_beside(&self.dir).into_iter().flatten().map(to_read).collect()
     }
 
-    /// Its time of birth where there is one, since a copy on another volume may get the same inode.
-    fn file_id(&self, name: &str) -> Option<u64> {
+    /// The id is its time of birth where there is one, since a copy on another volume may get the same inode.
+    fn stat(&self, name: &str) -> Option<Stat> {
         let stat = fs::metadata(self.dir.join(name)).ok()?;
         let born = stat.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-        Some(born.filter(|at| !at.is_zero()).map_or(stat.ino(), |at| at.as_nanos() as u64))
+        let id = born.filter(|at| !at.is_zero()).map_or(stat.ino(), |at| at.as_nanos() as u64);
+        Some(Stat { id, bytes: stat.len() })
     }
 }
 
@@ -486,14 +488,10 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.changed(watch("sync", &self.file, || self.file.sync_data()))?;
-        let Some(path) = self.path.as_ref().filter(|_| self.is_replaced()) else { return Ok(()) };
+        let is_lost = |path: &&Path| watch("lookup", *path, || has_lost_name(&self.file, path));
+        let Some(path) = self.path.as_deref().filter(is_lost) else { return Ok(()) };
         let what = format!("{} was deleted, moved or replaced while in use", path.display());
         Err(io::Error::new(REPLACED, what))
-    }
-
-    fn is_replaced(&self) -> bool {
-        let is_lost = |path| watch("lookup", path, || has_lost_name(&self.file, path));
-        self.path.as_deref().is_some_and(is_lost)
     }
 
     fn drop_cache(&self) -> io::Result<()> {

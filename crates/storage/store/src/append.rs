@@ -335,7 +335,7 @@ impl Shared {
         let (is_new, access) = (segment.len == 0, access_for(batch, bytes));
         let mut file_header = Vec::new();
         if is_new {
-            self.disk.create(&segment.name.file_name(), Access::Cached)?;
+            self.create_file(segment.name, Access::Cached)?;
             file_header = frame(&self.header_of(segment.name));
         }
         // A direct batch shares no block with another, so the page cache never has a stale one.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::ops::{AddAssign, SubAssign};
 
-use keyfall_disk::BLOCK_BYTES;
+use keyfall_disk::{BLOCK_BYTES, Stat};
 use keyfall_proto::view::Code;
 use keyfall_types::{ChunkId, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
@@ -60,13 +60,17 @@ struct Segment {
     /// Records that a restart should not bring back, in order. A segment has only some thousands.
     dropped_offsets: Vec<u32>,
     last_rank: Option<(GroupId, ChunkId)>,
+    /// Of the file that the records were written to, or loaded from.
+    file_id: Option<u64>,
+    records_end: u64,
 }
 
 impl Segment {
     /// For each record, in the order of the file.
-    fn count_descent(&mut self, group: GroupId, entry: &Entry) {
+    fn note_record(&mut self, group: GroupId, entry: &Entry) {
         let rank = (group.origin(), entry.chunk);
         self.info.descents += u64::from(self.last_rank.replace(rank) > Some(rank));
+        self.records_end = self.records_end.max(u64::from(entry.offset) + entry.bytes() as u64);
     }
 }
 
@@ -206,7 +210,13 @@ impl Inventory {
             hole_bytes: 0,
             descents: 0,
         };
-        let segment = Segment { info, dropped_offsets: Vec::new(), last_rank: None };
+        let segment = Segment {
+            info,
+            dropped_offsets: Vec::new(),
+            last_rank: None,
+            file_id: None,
+            records_end: 0,
+        };
         let old = self.segments.insert(name.id, segment);
         assert!(old.is_none(), "two segments have one id");
         self.by_tenant.insert((name.key.tenant, name.id));
@@ -225,6 +235,16 @@ impl Inventory {
     pub fn set_file_bytes(&mut self, id: SegmentId, bytes: u64) {
         let old = std::mem::replace(&mut self.segment_mut(id).info.file_bytes, bytes);
         self.file_bytes = self.file_bytes - old + bytes;
+    }
+
+    pub fn set_file_id(&mut self, id: SegmentId, file_id: Option<u64>) {
+        self.segment_mut(id).file_id = file_id;
+    }
+
+    /// The file that has the segment's records, and the least size that it can have from now on.
+    pub fn least_stat(&self, id: SegmentId) -> Option<Stat> {
+        let Segment { info, file_id, records_end, .. } = self.segments.get(&id)?;
+        Some(Stat { id: (*file_id)?, bytes: info.file_bytes.min(*records_end) })
     }
 
     /// The dead space as of `before` is holes now, and a new footer may have grown the file.
@@ -282,7 +302,7 @@ impl Inventory {
         self.dropped_count += dropped_offsets.len();
         live.iter().for_each(|(_, entry)| self.count_coded(entry, 1));
         let segment = self.segment_mut(id);
-        live.iter().for_each(|(group, entry)| segment.count_descent(*group, entry));
+        live.iter().for_each(|(group, entry)| segment.note_record(*group, entry));
         let live: Amount = live.iter().map(|(_, entry)| Amount::of(entry)).sum();
         (segment.info.live_bytes, segment.info.live_copies) = (live.bytes, live.copies);
         segment.info.dead_copies = dropped_offsets.len() as u64;
@@ -328,7 +348,7 @@ impl Inventory {
     /// this counts as a rewrite.
     pub fn install(&mut self, group: GroupId, entry: Entry) -> Option<SegmentKey> {
         self.count_live(&entry);
-        self.segment_mut(entry.segment).count_descent(group, &entry);
+        self.segment_mut(entry.segment).note_record(group, &entry);
         let old = self.index.insert(group, entry)?;
         self.count_dead(&old);
         if old.shard() != entry.shard() {

@@ -60,17 +60,18 @@ pub async fn load(
         let (job_disk, member) = (disk.clone(), member.clone());
         let dropped = drops.remove(&name.id).unwrap_or_default();
         disk.run(Queue::Reads, move || {
+            let file_id = job_disk.file_id(&name.file_name());
             let mut loaded = load_segment(&*job_disk, name, hiding_of(name, &member))
                 // Peers may have supplied those copies again, and two records could not be compared.
                 .and_then(|mut loaded| loaded.refusal.take().map_or(Ok(loaded), Err));
             if let Ok(loaded) = &mut loaded {
                 loaded.entries.retain(|(_, entry)| dropped.binary_search(&entry.offset).is_err());
             }
-            (name, loaded, dropped)
+            (name, file_id, loaded, dropped)
         })
     };
     let mut files = stream::iter(names).map(load_one).buffered(FILES_AT_ONCE);
-    while let Some((name, loaded, dropped)) = files.next().await {
+    while let Some((name, file_id, loaded, dropped)) = files.next().await {
         inventory.add_segment(name, if loaded.is_ok() { Phase::Sealed } else { Phase::Unread });
         let Loaded { file_bytes, entries, .. } = match loaded {
             Ok(loaded) => loaded,
@@ -81,6 +82,7 @@ pub async fn load(
             }
         };
         inventory.set_file_bytes(name.id, file_bytes);
+        inventory.set_file_id(name.id, file_id);
         // The drops of an unread segment too, as the log is written afresh from the inventory.
         inventory.note_loaded(name.id, &entries, dropped);
         entries

@@ -149,7 +149,7 @@ impl Shared {
         let (header, mut block) = (frame(&self.header_of(name)), AlignedBuffer::new(BLOCK_BYTES));
         let span = header.len()..header.len() + bytes;
         let file_bytes = (span.end + footer_len(copies)) as u64;
-        let file = self.disk.create(&name.file_name(), Access::Direct)?;
+        let file = self.create_file(name, Access::Direct)?;
         self.space.allocate_output(&*file, file_bytes)?;
         self.inventory.lock().set_file_bytes(name.id, file_bytes);
         block[..header.len()].copy_from_slice(&header);
