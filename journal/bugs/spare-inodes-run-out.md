@@ -10,4 +10,4 @@
 
 **Cost.** One empty file for each tenant, on each of a key node's volumes.
 
-**Test.** `test_many_keys_are_revoked_on_volumes_without_inodes` was the expected failure.
+**Test.** `test_many_keys_are_revoked_on_volumes_without_inodes` was the expected failure. It failed 2 runs of the first 8, in which the inodes were used up within half a second of the tenants' creation. So it now gives the reserve time to grow.

@@ -70,7 +70,7 @@ def test_writes_outlast_files_that_were_replaced_by_copies(lab: Lab, files: str,
 
 @pytest.mark.parametrize("slip", ["small", "large", "restarted", "in-place"])
 def test_a_node_fetches_what_a_stale_copy_of_its_segment_lacks(lab: Lab, slip: str) -> None:
-    """No write follows the replacement, so no sync finds it. Only small objects' files stay open."""
+    """No write follows the replacement, so no sync finds it."""
     bucket, data, size = acme(lab), lab.data("storage-1"), 9000 if slip == "small" else 100_000
     bucket.store(5, size)
 

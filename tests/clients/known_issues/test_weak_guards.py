@@ -44,6 +44,8 @@ def test_many_keys_are_revoked_on_volumes_without_inodes(lab: Lab) -> None:
     lab.up()
     lab.order("tenant", "create", *tenants)
     lab.settle()
+    # The reserve follows a new tenant within about a second.
+    within(20, lambda: all((lab.data(name) / "ballast-95").exists() for name in VOTERS))
     use_up_inodes(lab, *VOTERS)
 
     for nth, tenant in enumerate(tenants):
