@@ -16,7 +16,7 @@ import pytest
 from .lab import STORAGE, Lab
 from .scenes import problems
 from .test_keys_and_dates import begin
-from .verdicts import expect, expect_end, open_bug, require, within
+from .verdicts import expect, expect_end, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
