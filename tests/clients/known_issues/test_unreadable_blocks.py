@@ -10,7 +10,7 @@ import pytest
 from .faults import failing
 from .lab import VOTERS, Env, Lab
 from .scenes import acme, insist, problems, replace_disk
-from .verdicts import expect, expect_end, open_bug
+from .verdicts import expect, expect_end
 
 pytestmark = pytest.mark.time_limit(300)
 
