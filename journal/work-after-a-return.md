@@ -32,3 +32,28 @@ A node gets two groups back at a time, and not eight. Moves back leave half of t
 
 To answer polls of the view less often would gain nothing. Renewals and writes carry revisions, and a node that sees a later one must fetch it at once. So control makes fewer views instead. While over eight groups move, the fills of groups that lack no member end together, once a second.
 Control answers at once, or the node would ask the other voters too. A node whose fill has not ended repeats it. `groups_short` still changes at any renewal, since evicted nodes drop copies by it.
+
+## Counts
+
+| Change | Check | Before | After |
+|---|---|---|---|
+| The queue | 600 callers ask about one chunk each, of leaders that take up to 3 s | A call for each, by the code, and hedges | One call for each range, and one more |
+| Pauses of comparisons | A group fails for ten periods of 30 s | About 100 tries, by the code | At most 20 |
+| The budget for second writes | 150 writes, all late | Up to 150, by the code | At most 47 |
+| Moves back | Ten nodes return | 80 at once, by the code | 20 |
+| Fills that end together | Six of 18 simulated nodes get 180 groups back | Not counted | Under six views a second. One run had 2.3 |
+
+None of these was measured by itself on machines.
+
+## Surveys
+
+A new leader scanned its range again, even if the last had reported. In the overload a proof made 330 `store.confirm` calls a node, against 120.
+A finding rests on one snapshot and on the witnesses' answers, and control never knew whether its sender still led. So a scan now goes on after its lead has ended.
+That alone would add work, so a new leader first asks the voters whether one has the survey in hand, and then asks that one each second. A node says no once it has lost its lease, limps for a fault of its own, or has found chunks lacking. The new leader then scans, as it does if the node is silent.
+With four changes of leader in one scan, the witnesses are asked about each chunk once (`a_scan_outlives_its_lead_unless_its_node_fails`).
+
+## Two leads
+
+**Each new access key rewrites the whole view** on every storage node's disk. That is so, since a restored control learns from there which keys it has lost. The view was 373 KB with 3,000 tenants on three nodes, and a key took 97 ms to add, against 89 with one tenant. Nodes are sent only the change, and a node has one save under way. So it was left. A log of changes would put a second format on the path of every restore.
+
+**Overloaded key nodes end every lease.** One more run did not show that. The key nodes shared one core with four busy loops, and 20 of 40 storage nodes restarted under 1,200 reads a second of a revoked key. The 20 were back in 5.6 s, no other node was seen down, and 9% of the reads failed. Hundreds of nodes were not tried, so it stays a suspicion.

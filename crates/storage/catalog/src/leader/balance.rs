@@ -52,7 +52,7 @@ fn is_avoided(server: &Server, node: NodeId) -> bool {
 }
 
 /// What its own score should make this node give up.
-fn own_score(server: &Server) -> Score {
+pub(super) fn own_score(server: &Server) -> Score {
     let me = server.net.me();
     if server.member.view().answers_late_among_many(me) {
         Score::Good

@@ -5,10 +5,10 @@
 //! checked again until it is mended or deleted. A write that commits after the snapshot, with chunks
 //! from before the survey, is confirmed by its gateway (see `client::recheck`).
 
+mod claims;
 mod shared;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,10 +23,12 @@ use keyfall_proto::chunk::{ChunkRef, Owner};
 use keyfall_proto::control::{LackingChunk, SurveyCounts, SurveyFinding};
 use keyfall_proto::exposure::{Exposure, PartHasher};
 use keyfall_proto::view::{Survey, changes};
+use keyfall_raft::{RaftError, Status};
 use keyfall_sched::Rank;
 use keyfall_types::{Backoff, ChunkId, Revision, SurveyId, Timestamp};
 use tokio::time::sleep;
 
+pub use self::claims::{Claims, is_surveying};
 use self::shared::SharedScans;
 use super::witnesses::find_lacking;
 use crate::disk::Reader;
@@ -48,8 +50,14 @@ const STAGGERED_NODES: usize = 200;
 const LACKING_REPORTED: usize = 16;
 const BACKOFF: Backoff = Backoff::between(Duration::from_millis(50), Duration::from_secs(4));
 
-pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
-    let mut views = server.member.watch();
+fn leads_in(status: &Status, term: u64) -> bool {
+    status.is_leader && status.term == term
+}
+
+/// For the leader of `term`. The scans that it has begun go on after that term, while their surveys last.
+pub async fn answer_surveys(server: &Server, hosted: &Hosted, term: u64) {
+    let (mut views, mut status) = (server.member.watch(), hosted.group.watch());
+    let first_revision = views.borrow().revision;
     let mut known = Default::default();
     let announcing = tokio::sync::Mutex::new(());
     let scans = SharedScans::default();
@@ -58,28 +66,36 @@ pub async fn answer_surveys(server: &Server, hosted: &Hosted) -> Infallible {
     loop {
         let view = views.borrow_and_update().clone();
         let (surveys, revision) = (view.surveys.clone(), view.revision);
+        let leads = leads_in(&status.borrow(), term);
+        if !leads && (running.is_empty() || !claims::may_carry_on(server)) {
+            return;
+        }
         for (id, survey) in changes(&known, &surveys) {
             handles.remove(id).iter().for_each(AbortHandle::abort);
-            if let Some(survey) = survey.filter(|survey| overlap(hosted, survey).is_some()) {
+            if let Some(survey) = survey.filter(|survey| leads && overlap(hosted, survey).is_some())
+            {
                 let surveyor = Surveyor {
                     server,
                     hosted,
                     id: *id,
                     survey: Arc::clone(survey),
                     revision,
+                    term,
                     announcing: &announcing,
                     scans: &scans,
                 };
-                let (task, handle) = abortable(surveyor.run());
+                let (task, handle) = abortable(surveyor.run(revision == first_revision));
                 running.push(task);
                 handles.insert(*id, handle);
             }
         }
         known = surveys;
+        let deposed = async { status.wait_for(|now| !leads_in(now, term)).await.is_ok() };
         tokio::select! {
             Ok(()) = views.changed() => {}
             Some(_) = running.next() => {}
-            () = hosted.replica.until_grown() => {
+            true = deposed, if leads => {}
+            () = hosted.replica.until_grown(), if leads => {
                 std::mem::take(&mut handles).values().for_each(AbortHandle::abort);
                 known = Default::default();
             }
@@ -98,6 +114,7 @@ struct Surveyor<'a> {
     survey: Arc<Survey>,
     /// A view that has the survey.
     revision: Revision,
+    term: u64,
     /// So that the surveys of one view share an entry.
     announcing: &'a tokio::sync::Mutex<()>,
     scans: &'a SharedScans,
@@ -133,11 +150,21 @@ struct Scanned {
 }
 
 impl Surveyor<'_> {
-    async fn run(self) {
+    fn leads(&self) -> bool {
+        leads_in(&self.hosted.group.watch().borrow(), self.term)
+    }
+
+    /// An earlier leader may have begun a survey that `is_inherited`.
+    async fn run(self, is_inherited: bool) {
+        if is_inherited {
+            self.leave_to_others().await;
+        }
         let mut backoff = BACKOFF;
-        loop {
+        while self.leads() {
+            let _claim = self.claim().map(|claim| self.server.leaders.claims.add(claim));
             match self.answer().await {
-                Ok(Answered::Finally) => return,
+                // The claim spares later leaders a scan, until the survey ends.
+                Ok(Answered::Finally) => std::future::pending().await,
                 Ok(Answered::ScanAgain) => {}
                 Err(error) => {
                     tracing::debug!(survey = %self.id, %error, "the survey starts again");
@@ -156,6 +183,10 @@ impl Surveyor<'_> {
             // The first pass only drops what was deleted during the scan, which is no blocker.
             if !std::mem::take(&mut is_first_pass) {
                 self.report(&scanned);
+                // The next leader may reach more witnesses.
+                if !self.leads() {
+                    return Ok(Answered::ScanAgain);
+                }
                 sleep(backoff.next_pause()).await;
             }
             let reader = self.hosted.current().await?;
@@ -207,6 +238,8 @@ impl Surveyor<'_> {
             super::voters::report_leaving_voters(self.server, self.hosted).await?;
         }
         let reader = self.hosted.current().await?;
+        // Only a leader knows which voters are on their way.
+        self.leads().then_some(()).ok_or(RaftError::NotLeader { leader: None })?;
         let Some(span) = reader.span().intersect(&self.survey.span) else { return Ok(None) };
         let mut scanned = Scanned {
             span: span.clone(),

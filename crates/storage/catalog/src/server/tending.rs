@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use keyfall_proto::catalog::{Position, RangeDescriptor};
 use keyfall_proto::control::FindRanges;
 use keyfall_raft::{Group, GroupKey, Machine};
@@ -114,25 +116,40 @@ async fn group_of(server: &Server, replica: &Replica) -> Option<Group> {
 
 /// Returns once the replica is removed from its group.
 async fn lead_when_elected(server: &Arc<Server>, hosted: &Arc<Hosted>) {
-    let mut status = hosted.group.watch();
+    let (mut status, mut surveys) = (hosted.group.watch(), FuturesUnordered::new());
     loop {
-        let turn = status.wait_for(|now| now.is_leader || now.removed).await;
-        let term = match turn.map(|now| (now.removed, now.term)) {
+        let turn = status.wait_for(|now| now.is_leader || now.removed);
+        let turn = turn.map(|now| now.map(|now| (now.removed, now.term)));
+        let term = match beside(&mut surveys, turn).await {
             Ok((false, term)) => term,
             Ok((true, _)) => return,
             Err(_stopped) => break,
         };
+        surveys.push(leader::answer_surveys(server, hosted, term).boxed());
         let deposed = status.wait_for(|now| !now.is_leader || now.term != term || now.removed);
         let deposed = async { deposed.await.is_ok() };
         let running = tokio::select! {
-            running = deposed => running,
+            running = beside(&mut surveys, deposed) => running,
             never = leader::lead(server, hosted) => match never {},
         };
         if !running {
             break;
         }
     }
+    drop(surveys);
     std::future::pending().await
+}
+
+/// Keeps the `others` running until `wait` ends.
+async fn beside<T>(
+    others: &mut FuturesUnordered<BoxFuture<'_, ()>>,
+    wait: impl Future<Output = T>,
+) -> T {
+    tokio::select! {
+        biased;
+        outcome = wait => outcome,
+        never = others.count().then(|_| std::future::pending()) => never,
+    }
 }
 
 async fn until_left_behind(server: &Server, hosted: &Hosted) {

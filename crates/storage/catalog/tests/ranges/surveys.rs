@@ -1,11 +1,15 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyfall_catalog::CatalogError;
+use keyfall_net::Request;
 use keyfall_proto::catalog::Span;
 use keyfall_proto::control::SurveyFinding;
 use keyfall_proto::settings::Settings;
+use keyfall_proto::store::ConfirmCopies;
 use keyfall_proto::view::{Code, Group, GroupMember, Seats, Survey};
-use keyfall_types::{ChunkId, GroupId, NodeId, SurveyId, TenantId};
+use keyfall_types::{ChunkId, GroupId, NodeId, RangeId, SurveyId, TenantId};
+use tokio::time::sleep;
 
 use crate::cluster::{Cluster, eventually};
 use crate::traffic::{TENANT, delete, put_command, put_command_in, put_many};
@@ -221,4 +225,42 @@ async fn the_surveys_of_many_departures_share_a_scan_and_each_waits_only_for_its
     cluster.world.lock().unmendable.clear();
     eventually("the chunk is mended", || blocked().is_empty()).await;
     cluster.stop().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_outlives_its_lead_unless_its_node_fails() {
+    const OBJECTS: usize = 2000;
+    let faults: [fn(&Cluster); 3] = [
+        |_| {},
+        |cluster| cluster.network.isolate(NodeId(1)),
+        |cluster| cluster.handle(NodeId(1)).set_lease(false),
+    ];
+    for (nth, fault) in faults.into_iter().enumerate() {
+        let mut cluster = Cluster::in_memory(3, 3, Settings::default()).await;
+        put_many(&cluster.catalog, OBJECTS).await;
+        assert_eq!(cluster.a_leader().await, NodeId(1));
+        // The first leader's questions take so long that the lead goes round meanwhile.
+        cluster.network.watch(|it| {
+            let is_late =
+                it.method == ConfirmCopies::METHOD && it.from == NodeId(1) && !it.is_reply;
+            Duration::from_secs(2) * is_late.into()
+        });
+        cluster.change_view(|view| _ = view.surveys.insert(SurveyId(1), survey_of(TENANT)));
+        for next in [2, 3, 1, 2].map(NodeId) {
+            sleep(Duration::from_millis(200)).await;
+            cluster.lead_at(RangeId(1), next).await;
+        }
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(lacking(&cluster), None, "a later leader has scanned");
+        fault(&cluster);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(lacking(&cluster), Some(Vec::new()), "with fault {nth}");
+        let questions = std::mem::take(&mut cluster.world.lock().questions);
+        assert!(nth > 0 || questions <= 3 * OBJECTS, "{questions} questions");
+        // Nor is a finished scan repeated.
+        cluster.lead_at(RangeId(1), NodeId(3)).await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.world.lock().questions, 0);
+        cluster.stop().await;
+    }
 }
