@@ -314,7 +314,17 @@ fn a_range_whose_voters_all_stall_gets_a_calm_one_which_leads_it() {
         let led_by_bad = || bad.iter().map(|node| ranges_led(node)).sum::<usize>();
         sleep(TEN_SECONDS * 12).await;
         for _ in 0..60 {
-            assert_eq!((led_by_bad(), ranges_led(&busiest_leader(&scene))), (0, 1));
+            assert_eq!(led_by_bad(), 0);
+            // Two ranges share a leader only if neither has a calm voter that leads nothing.
+            let is_free = |id: &_| {
+                bad.iter().all(|it| it.id != *id) && ranges_led(&scene.cluster.node(*id)) == 0
+            };
+            for node in scene.nodes.iter().filter(|node| ranges_led(node) > 1) {
+                let hosted = node.started().unwrap().node.storage().unwrap().ranges.hosted();
+                let mut led = hosted.iter().filter(|(_, status)| status.is_leader);
+                assert!(!led.any(|(range, _)| range.voters.iter().any(is_free)), "{hosted:?}");
+            }
+            assert!(ranges_led(&busiest_leader(&scene)) > 0);
             sleep(Duration::from_secs(1)).await;
         }
     });
