@@ -1,6 +1,11 @@
 # Ceph's s3-tests
 
-Of the 886 tests in `test_s3.py` and `test_headers.py`, at commit `5b39871` of [s3-tests](https://github.com/ceph/s3-tests), 468 pass.
+The latest run, with [forms](form-uploads.md), had 485 passes, 94 skips, 295 failures for an absent feature and 12 for a fault of the suite. [The manual](../docs/s3.md) has its largest causes.
+Seventeen more pass than in the run below, but thirteen of those only expect a refusal, which their Version 2 signature brings. Most other tests of forms fail for that signature too.
+
+## Before forms
+
+Of the 886 tests in `test_s3.py` and `test_headers.py`, at commit `5b39871` of [s3-tests](https://github.com/ceph/s3-tests), 468 passed.
 Another 94 skip themselves, since they need Ceph's own logging, more storage classes or a second cloud. The other 324 fail: 312 for a feature
 that is [absent](../docs/s3.md#what-is-absent), and 12 for a fault of the suite.
 

@@ -6,6 +6,6 @@
 
 **Cause.** `outstandingBadge` has only two counts, and a report of a theft counts as accounting for a disk.
 
-**Proposed fix.** Give the certificate's summary a count of stolen disks, and show it as a warning.
+**Fix.** A certificate's summary counts the disks that have an addendum of theft. The page gives them a red badge, and `certificate list` a column. Such a disk stays stolen there, even if it was destroyed later.
 
-**Test.** `test_a_certificates_badge_tells_of_a_stolen_disk` is expected to fail.
+**Test.** `test_a_certificates_badge_tells_of_a_stolen_disk`.

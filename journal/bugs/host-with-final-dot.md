@@ -11,3 +11,5 @@ External script: `deploy-host_with_final_dot_read_as_path`. Found by a model-run
 **Cost.** A node with such a domain must have it corrected.
 
 **Test.** `test_a_bucket_can_be_named_by_its_host`. It fails without the fix and passes with it, and the script holds. `a_domain_that_could_match_no_host_is_refused` covers the start.
+
+**Later.** Certificates lacked the wildcard for `s3_domain`, so clients refused `BUCKET.DOMAIN` over TLS. New ones have the domain and its wildcard (`a_new_node_gets_the_clusters_s3_domain`).

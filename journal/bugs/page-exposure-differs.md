@@ -15,4 +15,4 @@ A model-run test of the status page in Chromium found it. It has no script.
 **Later fixes.** The page saves no list whose length differs from the certificate's, which is what a rebuild's lost writes cause. Deleting the download would have removed a documented feature, and BLAKE3 by hand in a page without packages was not worth it.
 The file had DEL and C1 characters raw, and now escapes them as the command does. A click on Exposure during another question was dropped, and now waits its turn. Tests: `test_the_page_saves_no_control_character_of_a_name` and `test_a_list_that_is_asked_for_during_another_is_saved_too`.
 
-**Expected failure.** `test_the_page_saves_no_list_that_its_certificate_has_not_hashed`, in its case that swaps one version for another, shows that the page checks no hashes. It rebuilds no range, but changes the answer that the browser gets.
+**The hashes.** A count misses a rebuilt range that has lost as many versions as it has gained. So the page has BLAKE3 after all, in 50 lines, and saves no list that differs from its certificate's parts. A check at the key node would have needed the whole list sent back. `test_the_page_saves_no_list_that_its_certificate_has_not_hashed` swaps one version for another, and `page.test.js` saves a true list of over 600.

@@ -6,6 +6,6 @@
 
 **Cause.** The page learns of a suspension only from the cluster's warnings. A tenant's token does not get those, and they name five tenants at most.
 
-**Proposed fix.** Show the suspension in the tenant's badge.
+**Fix.** The tenant has a badge in the list, on its open job and in its own section. The API had the field already.
 
-**Test.** `test_a_suspended_tenants_viewer_sees_that_it_is_suspended` is expected to fail.
+**Test.** `test_a_suspended_tenants_viewer_sees_that_it_is_suspended`.

@@ -6,6 +6,6 @@
 
 **Cause.** Each node that has not swept gives the blocker `paused`. `waiting_jobs` makes a problem of the first, with its node, and the page shows both.
 
-**Proposed fix.** Give a pause no node, and leave out a problem that the job's own alert has shown.
+**Fix.** A pause names no node, and neither does a wait for a backup. The page leaves out a problem that the job's own alert has shown.
 
-**Test.** `test_a_pause_gives_one_alert` is expected to fail.
+**Test.** `test_a_pause_gives_one_alert`.

@@ -6,6 +6,6 @@
 
 **Cause.** `tenants_to_rekey` skips each tenant that has a job, and a job stays open for as long as its destruction is put off.
 
-**Proposed fix.** Show a problem for each tenant whose oldest live version is past its order's age, whatever the reason.
+**Fix.** `status` warns with `rekey-overdue` of each tenant whose oldest live version is past its order's age, whatever the reason. The help no longer promises more. The job still does not begin: it would revoke keys and rewrite all data, and yet leave the oldest key, which an admin chose to keep.
 
-**Test.** `test_a_standing_order_that_begins_no_job_says_so` is expected to fail.
+**Test.** `test_a_standing_order_that_begins_no_job_says_so`.

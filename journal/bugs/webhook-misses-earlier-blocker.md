@@ -6,6 +6,6 @@
 
 **Cause.** `note_blocked` and `note_overdue` mark a job as announced even if no webhook is set, and setting one clears no mark.
 
-**Proposed fix.** Clear the marks when a webhook is set where there was none.
+**Fix.** From format 8, setting a webhook where there was none clears the marks. To set it again, as for a new secret, repeats nothing.
 
-**Test.** `test_a_new_webhook_hears_of_a_job_that_is_blocked_already` is expected to fail.
+**Test.** `test_a_new_webhook_hears_of_a_job_that_is_blocked_already`.

@@ -1341,6 +1341,7 @@ components:
         destroyed_at: { $ref: "#/components/schemas/Time" }
         disks_outstanding: { type: integer }
         disks_accounted_for: { type: integer, description: Those of them that have an addendum }
+        disks_stolen: { type: integer, description: Those of them whose addenda tell of a theft }
         routine: { type: boolean, description: No leak of these key versions was reported }
         has_list: { type: boolean, description: Its job has an exposure list }
     ReadIds:

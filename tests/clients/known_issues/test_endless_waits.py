@@ -185,7 +185,6 @@ def test_a_small_tenants_deletes_free_its_space(lab: Lab) -> None:
     expect_end(lambda: not small & segments(), lambda: not large & segments(), "its segment stays")
 
 
-@open_bug("standing-order-stops-silently")
 def test_a_standing_order_that_begins_no_job_says_so(lab: Lab) -> None:
     acme(lab)
     lab.order("key", "revoke", "acme", "--yes")

@@ -11,12 +11,11 @@ from .test_page_figures import begin_paused_job
 from .test_rights import add_token
 from .test_signing_out import sign_in
 from .test_status_page import await_text, page_of
-from .verdicts import expect, open_bug, require, within
+from .verdicts import expect, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
 
-@open_bug("badge-hides-stolen-disk")
 def test_a_certificates_badge_tells_of_a_stolen_disk(lab: Lab) -> None:
     report_a_stolen_storage_node(lab)
     lab.order("reprotect", "acme", "--yes")
@@ -26,7 +25,6 @@ def test_a_certificates_badge_tells_of_a_stolen_disk(lab: Lab) -> None:
     expect("stolen" in shown, f"the certificate is shown as: {shown}")
 
 
-@open_bug("page-hides-suspension")
 def test_a_suspended_tenants_viewer_sees_that_it_is_suspended(lab: Lab) -> None:
     acme(lab)
     viewer = add_token(lab, "viewer", "--role", "viewer", "--tenant", "acme")["Authorization"]
@@ -40,7 +38,6 @@ def test_a_suspended_tenants_viewer_sees_that_it_is_suspended(lab: Lab) -> None:
     expect("suspended" in shown, f"the tenant is shown as: {shown}")
 
 
-@open_bug("pause-blames-sound-node")
 def test_a_pause_gives_one_alert(lab: Lab) -> None:
     acme(lab, 3)
     begin_paused_job(lab)

@@ -77,9 +77,7 @@ def test_an_export_that_was_archived_in_format_5_is_attested_once_its_signer_lea
     expect(not done.returncode, done.stderr, sign="does not list this export" in done.stderr)
 
 
-@pytest.mark.parametrize(
-    "gains_one", [False, pytest.param(True, marks=open_bug("page-exposure-differs"))]
-)
+@pytest.mark.parametrize("gains_one", [False, True])
 def test_the_page_saves_no_list_that_its_certificate_has_not_hashed(
     lab: Lab, gains_one: bool
 ) -> None:

@@ -12,7 +12,7 @@ import pytest
 
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect_end, open_bug, require, within
+from .verdicts import expect_end, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
@@ -53,7 +53,6 @@ def expect_word_of_the_dead_node(lab: Lab, blocked: list[str]) -> None:
     )
 
 
-@open_bug("webhook-misses-later-blocker")
 def test_the_webhook_hears_of_a_blocker_that_follows_a_pause(lab: Lab) -> None:
     acme(lab, 3)
     with receiving(lab) as blocked:
@@ -67,7 +66,6 @@ def test_the_webhook_hears_of_a_blocker_that_follows_a_pause(lab: Lab) -> None:
         expect_word_of_the_dead_node(lab, blocked)
 
 
-@open_bug("webhook-misses-earlier-blocker")
 def test_a_new_webhook_hears_of_a_job_that_is_blocked_already(lab: Lab) -> None:
     """An earlier webhook shows when control has noted the blocker."""
     acme(lab, 3)

@@ -37,7 +37,8 @@ use crate::output::Output;
 const AFTER_HELP: &str = "\
 After a leak:  keyfall reprotect TENANT --dry-run, then the same without --dry-run
 After a theft: keyfall incident open --help
-Exit codes:    0 done, 1 failed, 2 wrong usage, 3 refused because it is not safe yet";
+Exit codes:    0 done, 1 failed, 2 wrong usage, 3 refused because it is not safe yet,
+               4 this key node has left the cluster (only from `server`)";
 
 /// An S3-compatible object store that re-protects a tenant's data after its key leaks
 #[derive(Parser)]

@@ -2,6 +2,7 @@
 
 import { chosenTenant, onChoice } from "./chosen.js";
 import { byId, element, jsonLine, onFirstClick, quoted, show, withCommands } from "./dom.js";
+import { matchesParts } from "./hashes.js";
 import { showNodes } from "./nodes.js";
 import { idsIn, Reads } from "./reads.js";
 import { showTimeline } from "./timeline.js";
@@ -190,10 +191,13 @@ async function saveExposure(tenant, serial) {
     if (listed.length > MAX_EXPOSED) return `The list is too long for a browser. Run ${command}.`;
     if (page.next === null) break;
   }
-  const found = listed.filter(({ version }) => !version.late).length;
+  const counted = listed.map(({ version }) => version).filter(({ late }) => !late);
+  const found = counted.length;
   const certified = parts?.reduce((sum, part) => sum + part.versions, 0) ?? found;
   if (found !== certified)
     return `Nothing was saved: the certificate counts ${certified} versions, but the cluster lists ${found}. Run ${command}.`;
+  if (parts && !(await matchesParts(counted, parts)))
+    return `Nothing was saved: the cluster's list differs from the certificate's hashes. Run ${command}.`;
   const reads = await findReads(tenant, since, listed);
   const lines = listed.map((one) => ({ ...one.version, read: reads.include(one) }));
   const href = URL.createObjectURL(new Blob(lines.map(jsonLine)));
@@ -207,7 +211,7 @@ async function saveExposure(tenant, serial) {
       ? "The access log has gaps, or the cluster's clocks may have been behind, so more may have been read."
       : [],
     predates_restore ? "Control was restored since, so the audit may have lost reads." : [],
-    `Only ${command} checks a list against its certificate's hashes.`,
+    parts ? "The list matches its certificate's hashes." : "No certificate has hashes of this list.",
   ]
     .flat()
     .join(" ");

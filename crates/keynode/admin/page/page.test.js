@@ -236,6 +236,7 @@ test("a key's fingerprint leads to its tenant, its usage and what was exposed", 
   const saved = keys(readFileSync(await download.path(), "utf8"));
   assert.ok(saved.length >= 600 && saved.some(({ read }) => read));
   assert.deepEqual(saved, keys(keyfall("exposure acme --json")));
+  await page.locator("#data").getByText("The list matches its certificate's hashes.").waitFor();
   await page.getByLabel("Find a tenant").fill("0".repeat(32));
   await page.getByText("has that fingerprint").waitFor();
   assert.deepEqual([downloads, download.suggestedFilename()], [1, "exposure-acme-job-2.jsonl"]);

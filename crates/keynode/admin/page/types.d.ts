@@ -33,6 +33,7 @@ interface TenantSummary {
   phase: Phase;
   active_version: number;
   paused: boolean;
+  suspended?: boolean;
   deletion: Deletion;
 }
 
@@ -41,6 +42,7 @@ interface TenantStatus {
   phase: Phase;
   job: number | null;
   routine: boolean;
+  suspended: boolean;
   active_version: number;
   revoked_versions: number[];
   steering: { paused: boolean; limit_bytes_per_s: number | null };
@@ -103,6 +105,7 @@ interface CertificateSummary {
   disks_outstanding: number;
   disks_accounted_for: number;
   has_list: boolean;
+  disks_stolen: number;
   routine: boolean;
 }
 
@@ -171,7 +174,17 @@ interface ReadIds {
   next: string | null;
 }
 
+interface ListPart {
+  versions: number;
+  blake3: string;
+}
+
 interface ExposedVersion {
+  bucket: string;
+  key: string;
+  version_id: string;
+  modified: string;
+  certain: boolean;
   size: number;
   held: boolean;
   chunks: string[] | null;
@@ -186,7 +199,7 @@ interface ExposurePage {
   predates_restore: boolean;
   versions: ExposedVersion[];
   read_ids: string;
-  parts: { versions: number }[] | null;
+  parts: ListPart[] | null;
 }
 
 /** With each id by which a read of it is known. */

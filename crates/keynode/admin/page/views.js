@@ -53,6 +53,9 @@ function phaseBadge(tenant, paused) {
     : badge(tenant.phase, PHASE_TONES[tenant.phase]);
 }
 
+/** @param {{suspended?: boolean}} tenant */
+const suspendedBadge = ({ suspended }) => (suspended ? badge("suspended", "bad") : "");
+
 /** @param {{routine: boolean}} job */
 const routineBadge = ({ routine }) => (routine ? badge("routine", "muted") : "");
 
@@ -105,14 +108,18 @@ export function showAttention(cluster, jobs, openJobs) {
       element(
         "div",
         { className: "job" },
-        element("h2", {}, tenantLink(job.tenant), " ", phaseBadge(job, job.steering.paused)),
+        element("h2", {}, tenantLink(job.tenant), " ", phaseBadge(job, job.steering.paused), " ", suspendedBadge(job)),
         element("p", {}, ...withCommands(jobSentence(job))),
         ...alerts,
       ),
     );
   const more = openJobs > jobs.length ? `and ${counted(openJobs - jobs.length, "more open job")}` : "";
   const card = element("div", { className: "card" }, ...parts, element("span", { className: "muted" }, more));
-  const problems = cluster ? [...cluster.problems, ...cluster.warnings] : [];
+  /** @type {(problem: Blocker, job: TenantStatus) => boolean} */
+  const repeats = ({ advice }, { tenant, blockers }) =>
+    advice.startsWith(`The job of ${quoted(tenant)} `) && blockers.some((it) => advice.endsWith(it.advice));
+  const all = cluster ? [...cluster.problems, ...cluster.warnings] : [];
+  const problems = all.filter((problem) => !jobs.some((job) => repeats(problem, job)));
   show("attention", ...(parts.length ? [card] : []), ...alerts(problems));
 }
 
@@ -166,7 +173,11 @@ export function showTenants(tenants, filter, chosen, page, isLimited) {
   const first = Math.max(0, Math.min(page, Math.ceil(found.length / TENANTS_SHOWN) - 1)) * TENANTS_SHOWN;
   const rows = found
     .slice(first, first + TENANTS_SHOWN)
-    .map((one) => [tenantLink(one.tenant, chosen), String(one.active_version || ""), phaseBadge(one, one.paused)]);
+    .map((one) => [
+      tenantLink(one.tenant, chosen),
+      String(one.active_version || ""),
+      element("span", {}, phaseBadge(one, one.paused), " ", suspendedBadge(one)),
+    ]);
   const noneAtAll = isLimited ? "This token's tenant is deleted." : "None yet. Run keyfall tenant create NAME.";
   const none = tenants.length ? "No tenant has such a name." : noneAtAll;
   show("tenants", table(["Name", "Active key", "Job"], rows, isFingerprint(wanted) ? "" : none));
@@ -223,16 +234,17 @@ function jobSentence(s) {
 export function showJob(s, now, isShownAbove) {
   /** @type {HTMLElement[]} */
   const parts = [
-    element("h2", {}, s.tenant, " ", phaseBadge(s, s.steering.paused), " ", routineBadge(s)),
+    element("h2", {}, s.tenant, " ", phaseBadge(s, s.steering.paused), " ", routineBadge(s), " ", suspendedBadge(s)),
     element("p", {}, ...withCommands(jobSentence(s))),
   ];
+  if (s.suspended) parts.push(element("p", { className: "bad" }, "Every S3 request of this tenant is refused."));
   if (s.phase === "sweeping") {
     const limit = s.steering.limit_bytes_per_s;
     const outlook = (s.deadline ?? now) < now ? " has passed" : s.deadline_at_risk ? " is at risk" : "";
     const deadline = `Deadline ${time(s.deadline ?? "")} UTC${outlook}.`;
     // A node that has not said how much it has left is taken to have as much as the others had.
     const whole = ((s.bytes_done + s.bytes_left) * s.nodes_total) / Math.max(1, s.nodes_total - s.nodes_unknown);
-    const limited = limit === null ? "" : ` Limited to ${bytes(limit)}/s on each node.`;
+    const limited = limit === null ? "" : ` Limited to ${bytes(limit)}/s on each disk.`;
     parts.push(
       element("progress", { max: Math.max(1, whole), value: s.bytes_done }),
       element("p", { className: s.deadline_at_risk ? "bad" : "muted" }, deadline + limited),
@@ -263,10 +275,16 @@ export function showKeys(keys) {
 }
 
 /** @param {CertificateSummary} certificate */
-function outstandingBadge({ disks_outstanding, disks_accounted_for }) {
-  const left = disks_outstanding - disks_accounted_for;
-  if (left > 0) return badge(`${counted(left, "disk")} outstanding`, "warn");
-  return disks_accounted_for ? badge(`${counted(disks_accounted_for, "disk")} accounted for later`, "muted") : "";
+function diskBadges({ disks_outstanding, disks_accounted_for, disks_stolen }) {
+  /** @type {[number, string, Tone][]} */
+  const kinds = [
+    [disks_stolen, "stolen", "bad"],
+    [disks_outstanding - disks_accounted_for, "outstanding", "warn"],
+    [disks_accounted_for - disks_stolen, "accounted for later", "muted"],
+  ];
+  return kinds.flatMap(([count, what, tone]) =>
+    count > 0 ? [badge(`${counted(count, "disk")} ${what}`, tone), " "] : [],
+  );
 }
 
 /**
@@ -285,7 +303,7 @@ export function showCertificates(all, save, saveExposure) {
       " ",
       routineBadge(certificate),
       " ",
-      outstandingBadge(certificate),
+      ...diskBadges(certificate),
     ),
     element(
       "span",

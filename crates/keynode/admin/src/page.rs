@@ -6,7 +6,7 @@ use axum::response::Response;
 use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/page/main.js", SCRIPT, include_str!("../page/main.js")),
@@ -14,6 +14,7 @@ const FILES: [(&str, &str, &str); 11] = [
     ("/page/nodes.js", SCRIPT, include_str!("../page/nodes.js")),
     ("/page/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
     ("/page/reads.js", SCRIPT, include_str!("../page/reads.js")),
+    ("/page/hashes.js", SCRIPT, include_str!("../page/hashes.js")),
     ("/page/chart.js", SCRIPT, include_str!("../page/chart.js")),
     ("/page/chosen.js", SCRIPT, include_str!("../page/chosen.js")),
     ("/page/dom.js", SCRIPT, include_str!("../page/dom.js")),

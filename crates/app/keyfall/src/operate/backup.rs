@@ -60,8 +60,8 @@ pub enum Command {
     Restore {
         #[command(flatten)]
         places: Places,
-        /// Control's state too. Only if every voter has lost its disk; run it for each of them, with the
-        /// same --config
+        /// Control's state too. Only if most voters have lost their disks; run it for each voter, with
+        /// the same --config
         #[arg(long)]
         control: bool,
     },

@@ -108,6 +108,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                     c.destroyed_at.to_string(),
                     disks,
                     c.disks_accounted_for.to_string(),
+                    c.disks_stolen.to_string(),
                 ]
             };
             let head = [
@@ -117,6 +118,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 "DESTROYED",
                 "DISKS OUTSTANDING",
                 "WITH AN ADDENDUM",
+                "STOLEN",
             ];
             out.report(&all, || output::table(head, all.iter().map(row)))
         }

@@ -24,7 +24,8 @@ pub enum Command {
     },
     /// Find the tenant and version of a leaked key. A key in a file is not sent anywhere
     Find(super::find_key::Args),
-    /// Make a new active version. Rewrites nothing, so it is no answer to a leak
+    /// Make a new active version. Rewrites nothing, so it is no answer to a leak. During a job it also
+    /// revokes the versions whose keys are lost
     Rotate {
         #[command(flatten)]
         tenants: TenantsArg,
@@ -35,7 +36,8 @@ pub enum Command {
         #[arg(long, conflicts_with = "every")]
         unschedule: bool,
     },
-    /// Rewrite the data under a new key and destroy the old ones, by routine. It is no answer to a leak
+    /// Rewrite the data under a new key and destroy the old ones, by routine. It is no answer to a leaked
+    /// tenant key, but replaces the data keys that a stolen storage node had
     Rekey(super::rekey::Args),
     /// Stop all use of versions, and start the sweep. Returns once the fence holds
     Revoke {

@@ -15,7 +15,8 @@ use crate::output::{self, Output};
 pub struct Args {
     #[command(flatten)]
     tenants: TenantsArg,
-    /// A standing order: the cluster begins a job before any version is this old, such as 365d
+    /// A standing order: the cluster begins a job as the oldest version nears this age, such as 365d.
+    /// `keyfall status` warns if a version passes it
     #[arg(long, value_name = "AGE", value_parser = keyfall_types::duration::parse)]
     older_than: Option<Duration>,
     /// End the standing order
@@ -70,7 +71,7 @@ async fn schedule(
         ScheduleRekey { tenants: tenants.which(), older_than_s: age.map(|it| it.as_secs()) };
     out.report(&api.post::<Done>("/schedule-rekey", &order).await?, || match age {
         Some(age) => {
-            format!("Routine jobs replace each key before it is {} old.", output::duration(age))
+            format!("A routine job begins as a key nears the age of {}. `keyfall status` warns if one passes it.", output::duration(age))
         }
         None => "The standing order has ended. A job that is open goes on.".into(),
     })

@@ -20,7 +20,7 @@ pub enum Command {
         #[arg(long)]
         without_backup: bool,
     },
-    /// Cap the rate on each node
+    /// Cap the rate on each disk
     Limit {
         #[arg(value_parser = tenant_name())]
         tenant: String,

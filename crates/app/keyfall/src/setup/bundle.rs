@@ -329,6 +329,7 @@ mod tests {
         let node =
             inventory.add(NewNode { kind, host, name: None, zone: None, placement }).unwrap();
         assert_eq!(node_config(&inventory, &node, false).s3.unwrap().domain.unwrap(), "s3.test");
+        assert_eq!(inventory.s3_names(), ["s3.test", "*.s3.test"]);
     }
 
     #[test]

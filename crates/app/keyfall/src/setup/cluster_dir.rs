@@ -328,7 +328,7 @@ impl ClusterDir {
     fn hosts_of(&self, node: &NodeEntry) -> Vec<String> {
         let mut hosts = vec![node.host.clone()];
         if node.is_storage() {
-            hosts.extend(Authority::with_addresses_as_names(&self.inventory.s3_hosts));
+            hosts.extend(Authority::with_addresses_as_names(&self.inventory.s3_names()));
         }
         if node.listen(node.port).ip().is_loopback() {
             hosts.push("localhost".into());

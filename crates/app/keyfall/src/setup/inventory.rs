@@ -154,6 +154,14 @@ pub struct NewNode {
 }
 
 impl Inventory {
+    /// What storage nodes' certificates name besides their hosts.
+    pub fn s3_names(&self) -> Vec<String> {
+        let domain = self.s3_domain.iter().map(|domain| domain.trim_end_matches('.'));
+        let of_domain = domain.flat_map(|domain| [domain.to_owned(), format!("*.{domain}")]);
+        let further = of_domain.filter(|name| !self.s3_hosts.contains(name));
+        self.s3_hosts.iter().cloned().chain(further).collect()
+    }
+
     pub fn new(settings: Settings, s3_tls: bool) -> Self {
         let (s3_hosts, s3_domain, placement, admins, nodes, taken) = Default::default();
         let (format, hashes_ids) = (FORMAT, false);

@@ -24,8 +24,8 @@ pub enum Command {
     /// Make a token, and write it to D/admin-NAME.toml. The audit shows NAME as the actor
     Add {
         name: String,
-        /// A viewer reads status and evidence. A responder also re-protects, and revokes access keys.
-        /// An admin, the default, may do everything
+        /// A viewer reads status and evidence. A responder also re-protects, revokes keys and access
+        /// keys, and suspends tenants. An admin, the default, may do everything
         #[arg(long, value_name = "viewer|responder|admin")]
         role: Option<Role>,
         /// Limit a viewer or a responder to this tenant

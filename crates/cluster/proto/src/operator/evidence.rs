@@ -117,6 +117,9 @@ pub struct CertificateSummary {
     /// Those of them that have an addendum.
     #[serde(default, with = "keyfall_types::since_v5")]
     pub disks_accounted_for: u32,
+    /// Those of them whose addenda tell of a theft.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    pub disks_stolen: u32,
     /// Nobody reported a leak of its versions.
     #[serde(default, with = "keyfall_types::since_v8")]
     pub routine: bool,

@@ -323,7 +323,8 @@ impl Reporter {
         });
         blockers.push(match (self.trouble(node).or(of_sweep), wait) {
             (Some(trouble), _) => trouble,
-            (None, Some(wait)) => self.on_node(node, &wait.kind, wait.advice),
+            // The node is not at fault, so it is not named.
+            (None, Some(wait)) => wait,
             (None, None) => {
                 let name = quoted(&self.state.view.tenants[&tenant].name);
                 let advice =

@@ -258,6 +258,9 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
         facts.issued.as_ref()?;
         let has_addendum =
             |disk: &_| state.evidence.addenda_of(*serial).iter().any(|it| it.disk == *disk);
+        let addenda = state.evidence.addenda_of(*serial).iter();
+        let thefts = addenda
+            .filter(|it| matches!(it.outcome, keyfall_proto::operator::DiskOutcome::Stolen(_)));
         Some(CertificateSummary {
             serial: *serial,
             tenant: name_to_ask_by(state, facts.tenant),
@@ -265,6 +268,7 @@ pub fn certificate_summaries(state: &State, tenants: &[TenantId]) -> Vec<Certifi
             destroyed_at: facts.destroyed_at,
             disks_outstanding: facts.outstanding().count() as u32,
             disks_accounted_for: facts.outstanding().filter(has_addendum).count() as u32,
+            disks_stolen: thefts.count() as u32,
             routine: is_routine(state, facts),
             has_list: facts.list.is_some(),
         })

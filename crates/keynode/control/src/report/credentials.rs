@@ -45,6 +45,24 @@ impl Reporter {
         Some(Blocker::new("tenant-suspended", advice))
     }
 
+    pub(super) fn overdue_rekeys(&self) -> Option<Blocker> {
+        let overdue = self.state.view.tenants.iter().filter(|(id, tenant)| {
+            let most = tenant.rekey_after.filter(|_| tenant.deletion.is_none());
+            let age = || Some(self.now.since(self.state.keys.oldest_key_made_at(**id, tenant)?));
+            most.is_some() && age() > most
+        });
+        let names = BTreeSet::from_iter(overdue.map(|(_, tenant)| &*tenant.name));
+        (!names.is_empty()).then(|| {
+            let advice = format!(
+                "A key of {} is older than its standing order allows. `keyfall status TENANT` says what \
+                 an open job waits for. No routine job begins beside an open one, even if only its \
+                 destruction is put off, nor while backups fail, a theft is open or four are sweeping.",
+                first_few(names)
+            );
+            Blocker::new("rekey-overdue", advice)
+        })
+    }
+
     pub(super) fn paused_rules(&self) -> Option<Blocker> {
         let advice = format!(
             "The lifecycle rules of {} remove nothing. Once every bucket has the right rules, run \

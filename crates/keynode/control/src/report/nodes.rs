@@ -153,6 +153,7 @@ impl Reporter {
                 self.open_incidents(),
                 Vec::from_iter(self.access_keys_at_risk()),
                 Vec::from_iter(self.webhook_at_risk()),
+                Vec::from_iter(self.overdue_rekeys()),
             ]
             .concat(),
             warnings: self

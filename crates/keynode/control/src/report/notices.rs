@@ -57,10 +57,20 @@ impl JobWatch {
         let mut causes =
             Vec::from_iter(blockers.map(|it| EventBlocker { kind: it.kind, node: it.node }));
         causes.dedup();
+        // Each kind is named before any is named twice.
+        let mut kinds = BTreeSet::new();
+        let (mut causes, further): (Vec<_>, Vec<_>) =
+            causes.into_iter().partition(|it| kinds.insert(it.kind.clone()));
+        causes.extend(further);
         causes.truncate(MOST_BLOCKERS);
         let blocked =
             latest_job(&reporter.state, tenant).map(|(job, _)| job).filter(|_| !causes.is_empty());
-        if blocked.as_ref() == reporter.state.webhook.announced_as_blocked().get(&tenant) {
+        let (view, webhook) = (&reporter.state.view, &reporter.state.webhook);
+        let is_told = match blocked {
+            Some(job) => webhook.has_told(view, tenant, job, &causes),
+            None => !webhook.announced_as_blocked().contains_key(&tenant),
+        };
+        if is_told {
             return None;
         }
         if now < since + LASTING {

@@ -1,5 +1,7 @@
 //! The events that wait for the webhook. Nothing else ever waits for them.
 
+use std::collections::BTreeSet;
+
 use imbl::{OrdMap, Vector};
 use keyfall_proto::control::ControlResult;
 use keyfall_proto::operator::{
@@ -7,7 +9,7 @@ use keyfall_proto::operator::{
     WebhookState,
 };
 use keyfall_proto::view::ClusterView;
-use keyfall_types::{ChunkId, JobId, NodeId, TenantId, Timestamp};
+use keyfall_types::{ChunkId, FormatVersion, JobId, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::audit::About;
@@ -30,6 +32,9 @@ pub struct WebhookQueue {
     blocked: OrdMap<TenantId, JobId>,
     /// Each tenant's last deadline that was announced as passed.
     overdue: OrdMap<TenantId, Timestamp>,
+    /// For each of `blocked`, the kinds of blocker that its event named, and whether it was routine.
+    #[serde(default, with = "keyfall_types::since_v8")]
+    told: OrdMap<TenantId, (BTreeSet<String>, bool)>,
 }
 
 /// What control's leader has noticed. A repeat changes nothing.
@@ -84,6 +89,22 @@ impl WebhookQueue {
         &self.blocked
     }
 
+    /// Whether the last event has told all this. A receiver may ignore pauses, or routine jobs.
+    pub fn has_told(
+        &self,
+        view: &ClusterView,
+        tenant: TenantId,
+        job: JobId,
+        blockers: &[EventBlocker],
+    ) -> bool {
+        let tells_all = |(kinds, was_routine): &(BTreeSet<String>, bool)| {
+            blockers.iter().all(|it| kinds.contains(&it.kind))
+                && (!was_routine || view.tenants[&tenant].job.is_none_or(|it| it.is_routine))
+        };
+        self.blocked.get(&tenant) == Some(&job)
+            && (view.format < FormatVersion::V8 || self.told.get(&tenant).is_some_and(tells_all))
+    }
+
     /// The job's deadline, if that has passed and has not been announced.
     pub fn newly_overdue(
         &self,
@@ -107,6 +128,10 @@ impl WebhookQueue {
             WebhookChange::Set(webhook) => {
                 // The rest of an address is often a secret, and viewers read the audit.
                 let host = webhook.url.split(['/', '?', '#']).nth(2).unwrap_or_default().to_owned();
+                // What was noted with no webhook has reached nobody.
+                if self.webhook.is_none() && cx.view.format >= FormatVersion::V8 {
+                    (self.blocked, self.overdue, self.told) = Default::default();
+                }
                 (self.webhook, self.dropped) = (Some(webhook), 0);
                 ("set-webhook", host)
             }
@@ -164,7 +189,7 @@ impl WebhookQueue {
         }
     }
 
-    /// Announces the job as blocked, unless it has been and has not gone on since.
+    /// Announces the job as blocked, unless the last event has told the same.
     pub(super) fn note_blocked(
         &mut self,
         cx: &mut Context,
@@ -172,7 +197,12 @@ impl WebhookQueue {
         job: JobId,
         blockers: Vec<EventBlocker>,
     ) {
-        if self.blocked.insert(tenant, job) != Some(job) {
+        if !self.has_told(cx.view, tenant, job, &blockers) {
+            self.blocked.insert(tenant, job);
+            if cx.view.format >= FormatVersion::V8 {
+                let kinds = blockers.iter().map(|it| it.kind.clone()).collect();
+                self.told.insert(tenant, (kinds, cx.view.tenants[&tenant].has_routine_job()));
+            }
             let facts = JobFacts { blockers, ..job_facts(cx.view, tenant, job) };
             self.announce(cx, EventKind::Blocked, Some(facts));
         }
@@ -180,6 +210,7 @@ impl WebhookQueue {
 
     pub(super) fn note_unblocked(&mut self, tenant: TenantId) {
         self.blocked.remove(&tenant);
+        self.told.remove(&tenant);
     }
 
     pub(super) fn note_overdue(&mut self, cx: &mut Context, jobs: &Jobs, tenant: TenantId) {

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use keyfall_control::report::JobWatch;
-use keyfall_control::state::{Command, EVENTS_KEPT, Notice};
+use keyfall_control::state::{Command, EVENTS_KEPT, KeyOrder, Notice};
 use keyfall_proto::operator::EventKind::{self, Blocked, Certified, Overdue, Revoked, Test};
 use keyfall_proto::operator::{
     Administer, Administration, ReportDelivery, Webhook, WebhookChange, WebhookSecret,
@@ -91,4 +91,26 @@ fn a_full_queue_drops_its_oldest_and_a_removed_webhook_has_none() {
     world.reprotect();
     world.report_clean(&[11]);
     assert_eq!(waiting(&world), []);
+}
+
+#[test]
+fn a_blocked_job_is_announced_again_once_it_answers_a_leak_and_to_a_new_webhook() {
+    let mut world = with_webhook();
+    crate::routine_jobs::rekey(&mut world);
+    world.report_keys(&KEY_NODES);
+    world.kill(13);
+    (0..2).for_each(|_| watch(&mut world, 60));
+    assert_eq!(waiting(&world), [Blocked]);
+    world.change_keys(order(), KeyOrder::Reprotect { again: true }).unwrap();
+    world.report_keys(&KEY_NODES);
+    watch(&mut world, 60);
+    assert_eq!(waiting(&world).iter().filter(|kind| **kind == Blocked).count(), 2);
+
+    let webhook = world.state.webhook.webhook_state().webhook.unwrap();
+    change(&mut world, WebhookChange::Remove);
+    world.pass(world.state.view.settings.job_deadline);
+    watch(&mut world, 60);
+    change(&mut world, WebhookChange::Set(webhook));
+    watch(&mut world, 60);
+    assert_eq!(waiting(&world), [Overdue, Blocked]);
 }

@@ -184,3 +184,17 @@ fn no_job_displaces_the_certificate_of_a_leak() {
     let sums = Vec::from_iter(summed.nodes.iter().map(|it| (&*it.node, it.disks)));
     assert_eq!((sums, summed.rewritten), (vec![("all nodes", Some(3))], newest.rewritten));
 }
+
+#[test]
+fn status_names_a_tenant_whose_key_has_passed_its_standing_orders_age() {
+    let (mut world, hour) = (World::new(3), Duration::from_hours(1));
+    let is_named = |world: &World| {
+        world.reporter().cluster_status().problems.iter().any(|it| it.kind == "rekey-overdue")
+    };
+    set_standing_order(&mut world, hour);
+    world.pass(hour * 19 / 20);
+    assert!(!is_named(&world));
+    rekey(&mut world);
+    world.pass(hour / 10);
+    assert!(is_named(&world), "its job has not ended");
+}

@@ -26,6 +26,11 @@ fn due_age(id: TenantId, age: Duration) -> Duration {
 }
 
 impl Keys {
+    /// Of the versions that are not destroyed.
+    pub fn oldest_key_made_at(&self, id: TenantId, tenant: &Tenant) -> Option<Timestamp> {
+        Some(self.tenants[&id].versions[tenant.live_keys.keys().next()?].created_at)
+    }
+
     fn mark_routine(&mut self, id: TenantId, version: KeyVersion, is_routine: bool) {
         if let Some(act) = &mut self.record_mut(id).versions[&version].revoked {
             act.is_routine = is_routine;
@@ -123,7 +128,7 @@ impl Keys {
         let due_since = |id: TenantId, tenant: &Tenant| {
             let most =
                 tenant.rekey_after.filter(|_| tenant.job.is_none() && tenant.deletion.is_none())?;
-            let made = self.tenants[&id].versions[tenant.live_keys.keys().next()?].created_at;
+            let made = self.oldest_key_made_at(id, tenant)?;
             // A date in the future counts as age too. Otherwise a version that was made under a
             // clock that was ahead would stay for that much longer.
             (now.since(made).max(made.since(now)) >= due_age(id, most)).then_some((made, id))
