@@ -12,4 +12,4 @@ External scripts: `repro/open/user-import_misses_keys_below_an_object`, `repro/o
 
 **Cost.** One or two more listings in every run, and an estimated 30 bytes of memory a version. The former walk side by side needed none, but rested on the order of the listing.
 
-**Test.** `test_what_a_listing_of_versions_drops_is_found_and_followed` and `test_no_deletion_is_advised_of_what_the_source_still_serves` failed before the fix, against the real stores.
+**Test.** `test_what_a_listing_of_versions_drops_is_found_and_followed` and `test_no_deletion_is_advised_of_what_the_source_still_serves` failed before the fix, against the real stores. `test_a_final_import_does_not_pass_without_an_object_that_the_source_hides` is expected to fail.

@@ -12,7 +12,7 @@ A model-run test of the operator's tools found it.
 
 **Not chosen.** To refuse every adoption after a theft. A restore needs a new token that is added while control is down.
 
-**Left.** Control cannot know of a token that was delivered to some key nodes, but not to the one that takes the report.
+**Left.** Control cannot know of a token that was delivered to some key nodes, but not to the one that takes the report. `test_a_token_that_only_some_key_nodes_were_given_ends_with_the_incidents_step` is expected to fail.
 
 **Cost.** One commit at the report for each token that was never used.
 

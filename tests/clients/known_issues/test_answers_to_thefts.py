@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 import json
+import shutil
+import tomllib
 from typing import Any
 
 import pytest
 
 from .lab import VOTERS, Lab
 from .scenes import insist
-from .verdicts import expect, require, within
+from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(300)
 
@@ -111,3 +113,42 @@ def test_access_keys_are_rotated_beside_a_stolen_node_that_cannot_be_evicted(lab
     done = lab.attempt("access-key", "rotate", "--all", "--overlap", "0s")
 
     expect(done.returncode == 0, done.stderr, sign="incident-open" in done.stderr)
+
+
+@open_bug("stolen-token-outlasts-restore")
+def test_a_token_that_only_some_key_nodes_were_given_ends_with_the_incidents_step(lab: Lab) -> None:
+    """The stolen node and key-2 have the token, and key-1 takes the report."""
+    lab.plan()
+    # Orders write to this copy, as on an operator's machine, and so deliver nothing themselves.
+    folder = shutil.copytree(lab.directory, lab.scratch / "operator")
+    lab.up()
+    lab.dev("down")
+    lab.attempt("admin-token", "add", "erin", "--dir", folder)
+    for name in ("key-2", "key-3"):
+        token = lab.order("node", "token", name, "--dir", folder).strip()
+        lab.order("join", token, "--dir", lab.home(name))
+    lab.up()
+    lab.kill("key-3")
+    theft = {"stolen": "key-node", "name": "key-3"}
+    require(within(60, lambda: lab.api("/incidents", theft).status == 200), "no incident opens")
+
+    def step(name: str) -> Any:
+        steps = lab.admin("incident", "show")["steps"]
+        return next(it for it in steps if it["name"] == name)
+
+    require(within(90, lambda: step("shut-out")["state"] == "done"), "the node is not shut out")
+    advice = step("admin-tokens")["advice"]
+    lab.order("admin-token", "add", "zoe", "--dir", folder)
+    shutil.copy(folder / "admin-zoe.toml", lab.directory / "admin.toml")
+    for name in ("erin", "admin") if "erin" in advice else ("admin",):
+        lab.order("admin-token", "remove", name, "--dir", folder)
+    require(within(60, lambda: step("admin-tokens")["state"] == "done"), "the step does not end")
+
+    stolen = tomllib.loads((folder / "admin-erin.toml").read_text())["token"]
+    as_erin = {"Authorization": f"Bearer {stolen}"}
+
+    def status() -> int:
+        return lab.api("/tenants", headers=as_erin, through=lab.connect("key-2")).status
+
+    require(within(30, lambda: status() < 500), "key-2 does not answer")
+    expect(status() != 200, f"the token still works, and the step said: {advice}")

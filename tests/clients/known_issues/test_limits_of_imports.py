@@ -17,7 +17,7 @@ from test_import_completeness import refuse, relay, serving
 from .faults import WallClock
 from .lab import Lab
 from .scenes import acme
-from .verdicts import expect, need, require, within
+from .verdicts import expect, need, open_bug, require, within
 
 
 def test_a_key_that_a_client_deleted_before_the_buckets_first_run_stays_deleted(lab: Lab) -> None:
@@ -148,3 +148,22 @@ def test_a_move_ends_though_the_source_replaced_an_object_by_an_earlier_one(lab:
     tenant.client().delete_object(Bucket="data", Key="key")
     assert problems_of(after.tenant, "--final") == []
     assert tenant.client().get_object(Bucket="data", Key="key")["Body"].read() == b"replacement"
+
+
+@open_bug("import-trusts-one-listing")
+def test_a_final_import_does_not_pass_without_an_object_that_the_source_hides(lab: Lab) -> None:
+    need(shutil.which("minio"), "MinIO")
+    lab.found()
+    tenant = lab.bucket("acme").tenant
+    with Minio.running(lab.scratch / "minio") as minio:
+        source = Source(minio, locked=False)
+        source.put("reports/1", Body=b"hidden")
+        source.put("reports")
+        served = minio.s3.get_object(Bucket=source.name, Key="reports/1")["Body"].read()
+        require(served == b"hidden", "the source has lost the object")
+
+        _, problems = minio.run_import(tenant, source.option, "--verify", "--final")
+
+    keys = [it["Key"] for it in tenant.client().list_objects_v2(Bucket=source.name)["Contents"]]
+    require("reports" in keys, f"the import failed: {problems}")
+    expect(problems or "reports/1" in keys, f"the import exits 0, and has copied only {keys}")

@@ -2,20 +2,27 @@
 
 from __future__ import annotations
 
+import json
 import os
 import shutil
 import signal
 import time
 from datetime import UTC, datetime
+from functools import partial
 
 import pytest
+
+from cluster import run
 
 from .faults import WallClock, failing
 from .lab import STORAGE, VOTERS, Lab
 from .scenes import acme, insist, lines
+from .test_exposure_evidence import segments
 from .test_log_clocks import found_with_clock
 from .test_procedures import back_up, restore
+from .test_restores import restore_and_start
 from .test_usage import HOUR, hours, sums
+from .test_waiting_drains import set_free_inodes
 from .verdicts import expect, open_bug, require, within
 
 pytestmark = pytest.mark.time_limit(400)
@@ -144,3 +151,66 @@ def test_a_closed_hour_outlasts_its_three_holders(lab: Lab) -> None:
 
     insist(lab, "tenant", "usage", "acme", "--since", "1d")
     expect(sums(hours(lab, "acme")) == billed, "the backup does not bring the figures back")
+
+
+@open_bug("audit-is-lost-with-every-key-node")
+def test_evidence_since_the_last_backup_outlasts_every_key_node(lab: Lab) -> None:
+    acme(lab)
+    backup = back_up(lab, "backup")
+    lab.order("reprotect", "acme", "--yes")
+    certificate = lab.admin("certificate", "show", "acme")
+    entries = lab.audit("acme")
+
+    restore_and_start(lab, backup)
+
+    insist(lab, "audit", "list", "acme")
+    kept = lab.audit("acme")
+    lost = [entry for entry in entries if entry not in kept]
+    shown = lab.attempt("certificate", "show", "acme", "--json")
+    has_certificate = shown.returncode == 0 and json.loads(shown.stdout) == certificate
+    expect(not lost and has_certificate, f"{has_certificate=}, and the audit lacks {lost}")
+
+
+@open_bug("evictions-lose-access-log")
+def test_a_record_of_the_access_log_outlasts_the_eviction_of_its_holders(lab: Lab) -> None:
+    """The other nodes can make no files meanwhile, so no copy wins the race."""
+    lab.plan(zones="abcabc")
+    folders = {f"storage-{n}": lab.data(f"storage-{n}") / "access-log" for n in range(1, 7)}
+    for folder in folders.values():
+        run("mount", "--mkdir", "-t", "tmpfs", "tmpfs", folder)
+    lab.up()
+    earlier = segments(lab, "storage-1")
+    lab.restart_with("storage-1", {})  # That begins a file for the record.
+    lab.settle()
+    request = lab.bucket("acme").must("PUT", "key").headers["x-amz-request-id"]
+
+    def log() -> str:
+        return lab.order("access-log", "acme", "--json")
+
+    def holders() -> list[str]:
+        return [name for name in folders if segments(lab, name) & files]
+
+    require(within(30, lambda: request in log()), "the write has no record")
+    gateway = str(lab.member("storage-1")["id"])
+    files = {it for it in segments(lab, "storage-1") - earlier if it[0] == gateway}
+    require(within(30, lambda: len(holders()) == 3), f"the record is on {holders()}")
+    leaving = holders()
+    others = [folder for name, folder in folders.items() if name not in leaving]
+    for folder in others:
+        set_free_inodes(folder, 0)
+
+    for name in leaving:
+        insist(lab, "node", "evict", name, "--yes")
+    for name in leaving:
+        require(within(120, partial(is_evicted, lab, name), 1), f"{name} is not evicted")
+        lab.kill(name)
+    for folder in others:
+        set_free_inodes(folder, 1000)
+
+    insist(lab, "access-log", "acme")
+    listed = log()
+    expect(request in listed, f"the log has only {listed}", sign='"gap"' in listed)
+
+
+def is_evicted(lab: Lab, name: str) -> bool:
+    return bool(lab.member(name)["state"] == "evicted")
