@@ -22,7 +22,7 @@ A comparison that failed came back after 100 ms to 3 s, for as long as it failed
 ## Second writes
 
 Hedges are paid from one budget, which every successful question fills. A request asks about six, and a fifth of the requests write a chunk, so that budget could double every write. A coded try that gave up on late members paid nothing.
-Both now pay from a budget that only written chunks fill: a tenth, with 32 saved. Without it, the first try goes on. A second write stays free after a refusal, where too many members are silent, and for members on trial.
+Both now pay from a budget that only written chunks fill: a tenth, with 32 saved. Without it, the first try goes on. A second write stays free after a refusal, where too many members are silent, for members on trial, and [where a majority was prompt](bugs/writes-wait-for-one-slow-disk.md).
 
 ## Moves back, and views
 

@@ -81,6 +81,19 @@ def test_a_tenant_at_its_quota_starts_no_upload(lab: Lab) -> None:
     expect(answer.code == "QuotaExceeded", "it stores 8 kB more", sign=answer.status == 200)
 
 
+def test_a_tenant_at_its_quota_tags_no_object(lab: Lab) -> None:
+    bucket = acme(lab, 2)
+    bucket.must("PUT", "key", b"x")
+    lab.order("tenant", "quota", "acme", "--bytes", "1000")
+    require(within(30, lambda: is_refused(bucket)), "the quota was not enforced")
+    tags = b"<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+
+    answer = bucket.send("PUT", "key?tagging", tags)
+
+    expect(answer.code == "QuotaExceeded", "its rows grow", sign=answer.status == 200)
+    bucket.must("DELETE", "key?tagging")
+
+
 @pytest.mark.parametrize("kind", ["uploads", "parts", "markers", "empty objects"])
 def test_records_with_no_data_count_for_the_quota(lab: Lab, kind: str) -> None:
     bucket, key = acme(lab, locked=True), "k" * 1000

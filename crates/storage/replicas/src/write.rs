@@ -38,6 +38,7 @@ const GROUPS_PER_ROUND: usize = 3;
 /// A code needs more members than a majority. They get this long after the majority, or twice what
 /// that took, and then the chunk goes elsewhere.
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
+const PROMPT_WITHIN: Duration = Duration::from_millis(250);
 const LONGEST_WAIT_FOR_LAST_COPY: Duration = Duration::from_millis(200);
 /// Disks in so many groups were full that others are unlikely to have space.
 const FULL_GROUPS_TO_GIVE_UP: u32 = 8;
@@ -192,6 +193,8 @@ impl Inner {
             nodes.len() >= code.safe() && mounted.count() >= code.needed()
         };
         let (mut synced, mut late_at) = (Vec::new(), None);
+        // A prompt majority shows that the late members are slow by themselves, and not by an overload.
+        let mut was_prompt = false;
         while !is_enough(&synced) {
             let next = match late_at.filter(|_| synced.len() < code.safe()) {
                 Some(late_at) => timeout_at(late_at, calls.next()).await,
@@ -199,7 +202,7 @@ impl Inner {
             };
             let Ok(next) = next else {
                 let is_trial = awaited.iter().any(|node| on_trial.contains(node));
-                if !is_trial && !self.may_write_again(std::slice::from_ref(group)) {
+                if !is_trial && !was_prompt && !self.may_write_again(std::slice::from_ref(group)) {
                     late_at = Some(Instant::now() + LEAST_PATIENCE);
                     continue;
                 }
@@ -214,6 +217,8 @@ impl Inner {
                 _ if !member.filled => continue,
                 Ok(Ok(())) => {
                     synced.push(member.node);
+                    was_prompt |=
+                        synced.len() == code.majority() && began.elapsed() < PROMPT_WITHIN;
                     let patience = if awaited.iter().all(|node| on_trial.contains(node)) {
                         Some(trials::PATIENCE.max(began.elapsed()))
                     } else {

@@ -438,3 +438,11 @@ async fn in_an_overload_few_late_chunks_are_written_again() {
         assert!((1..=32 + 150 / 10).contains(&again), "{again} of {len} bytes");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_burst_of_writes_waits_for_one_slow_disk() {
+    let (rig, began) = (Rig::new(Code::FourPlusTwo), Instant::now());
+    rig.holder(5).delay = Duration::from_secs(4);
+    futures::future::join_all((0..100).map(|_| rig.write(content(LARGE)))).await;
+    assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+}

@@ -64,10 +64,10 @@ impl ClusterView {
         };
         // With more, the network is the likelier cause, and nothing would be rebuilt.
         let members = || self.storage_members().map(|(id, _)| id);
-        let sound = count_nodes(members().filter(|id| self.is_fit(*id) && !is_deaf(id)));
+        let sound = || members().filter(|id| self.is_fit(*id) && !is_deaf(id));
         let all = count_nodes(members());
-        all - sound <= all.div_ceil(3)
-            && sound >= self.most_seats()
+        all - count_nodes(sound()) <= all.div_ceil(3)
+            && count_nodes(sound().filter(|id| !self.condition(*id).full)) >= self.most_seats()
             && self.groups_kept_on(node).any(|(_, group)| is_stuck(group))
     }
 
@@ -86,5 +86,35 @@ impl ClusterView {
         };
         (!self.is_source(group, from) || stays_empty(from))
             && (self.witnesses_up(group).count() >= group.code().needed() || is_given_up())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyfall_types::{Incarnation, Start};
+
+    use super::*;
+    use crate::limping::Limp;
+    use crate::view::{GroupMember, Membership, Node, NodeKind};
+
+    #[test]
+    fn a_deaf_node_keeps_its_lease_if_no_other_has_space_for_its_groups() {
+        let mut view = ClusterView::default();
+        for id in (1..=6).map(NodeId) {
+            let (name, address, zone) = Default::default();
+            let (kind, membership) = (NodeKind::Storage, Membership::Member);
+            let (incarnation, start) = (Incarnation::FIRST, Start(1));
+            let node = Node { name, kind, address, zone, incarnation, start, membership, up: true };
+            view.nodes.insert(id, node);
+        }
+        let members = [1, 2, 3].map(|id| GroupMember { node: NodeId(id), filled: true });
+        view.groups.insert(GroupId(1), Group::new(members));
+        let limp = Limp { symptom: Symptom::NoAnswers, is_sickness: true };
+        [1, 2]
+            .into_iter()
+            .for_each(|id| view.conditions.entry(NodeId(id)).or_default().limp = Some(limp));
+        assert!(view.needs_to_stand_down(NodeId(1)));
+        (4..=6).for_each(|id| view.conditions.entry(NodeId(id)).or_default().full = true);
+        assert!(!view.needs_to_stand_down(NodeId(1)));
     }
 }

@@ -32,9 +32,12 @@ impl Caller {
         request: S3Request<PutObjectTaggingInput>,
     ) -> Reply<PutObjectTaggingOutput> {
         let input = request.input;
-        let tags = Amendment::Tags(from_elements(input.tagging, MAX_OBJECT_TAGS)?);
-        let changed =
-            self.amend(self.object(&input.bucket, &input.key), input.version_id, tags).await?;
+        let tags = from_elements(input.tagging, MAX_OBJECT_TAGS)?;
+        let name = self.object(&input.bucket, &input.key);
+        if !tags.is_empty() {
+            self.backend.check_quota(name.tenant)?;
+        }
+        let changed = self.amend(name, input.version_id, Amendment::Tags(tags)).await?;
         Ok(S3Response::new(PutObjectTaggingOutput { version_id: changed.shown_id() }))
     }
 
