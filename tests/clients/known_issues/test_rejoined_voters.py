@@ -123,6 +123,12 @@ def test_a_voter_waits_for_an_operator_if_a_given_up_disk_may_know_of_its_evicti
 
     require(within(60, lambda: has_keys() or "resumed it" in lab.log("key-3")), "it did not ask")
     expect(not within(5, has_keys), "it has the keys, and may have been evicted")
-    expect("key-node-unconfirmed" in problems(lab), "the status does not say what it waits for")
+    waiting = problems(lab).count("key-node-unconfirmed")
+    expect(waiting == 1, f"the status says that {waiting} voters wait for an operator")
     lab.order("node", "resume", "key-3")
     expect(within(60, lambda: lab.member("key-3")["up"] and has_keys()), "it does not join")
+
+    for name in VOTERS[:2]:
+        lab.dev("stop", name)
+        lab.dev("start", name, "--no-wait")
+    expect(within(60, lambda: lab.order("key", "rotate", "acme")), "restored voters are shut out")

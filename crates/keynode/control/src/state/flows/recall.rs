@@ -135,7 +135,7 @@ impl State {
         {
             let members = self.view.key_nodes().map(|(id, _)| id);
             let unstarted =
-                members.filter(|id| !self.recovery.has_started_since_restore(&self.view, *id));
+                members.filter(|id| !self.recovery.has_started_since_backup(&self.view, *id));
             self.view.restoration.unconfirmed_key_nodes = unstarted.collect();
             let later = self.view.restoration.later_admins.clone();
             let later = later.into_iter().map(|(name, token)| (name, Some(token)));

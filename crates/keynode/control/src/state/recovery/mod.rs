@@ -261,6 +261,11 @@ impl Recovery {
         view.nodes[&node].start > self.least_start
     }
 
+    /// This also holds for a start while control gathered, which the era's jump has since passed.
+    pub(super) fn has_started_since_backup(&self, view: &ClusterView, node: NodeId) -> bool {
+        view.nodes[&node].start.0 > self.present_era().id
+    }
+
     /// Adds a piece. Returns the bytes of all pieces once this is the last.
     pub(super) fn assemble(&mut self, piece: BackupPiece) -> Option<Vec<u8>> {
         if piece.is_first {
