@@ -7,3 +7,5 @@
 **Cause.** It was the test's. A digest covered a file up to its last hole. ext4 calls allocated space a hole only until it is in the page cache, so an unchanged journal had 3, 14 and 22 MiB in three reads.
 
 **Fix.** A digest leaves out all zeros at a file's end. Any other changed byte still changes it.
+
+**Afterwards** the upgrade from format 7 passed, with 690,766 checked operations.

@@ -17,7 +17,7 @@ from .faults import failing
 from .lab import Bucket, Lab
 from .scenes import acme, insist, replace_disk
 from .test_stuck_ranges import kill_at_once
-from .verdicts import expect, expect_end, open_bug, require, within
+from .verdicts import expect, expect_end, require, within
 
 pytestmark = pytest.mark.time_limit(400)
 
