@@ -95,7 +95,17 @@ fn clocks_that_are_behind_shorten_no_default_retention() {
         send(&scene, configure.digested_body(rule)).await.unwrap();
         set_clocks(&scene.cluster, true, -31 * DAY_MS);
         let object = name(LOCKED_BUCKET, "0");
-        let put = send(&scene, request(Method::PUT, &object).digested_body("")).await.unwrap();
+        // For a moment the gateway cannot tell a step of all clocks from an old signature.
+        let first_accepted = async {
+            loop {
+                match send(&scene, request(Method::PUT, &object).digested_body("")).await {
+                    Ok(put) => return put,
+                    Err(error) => assert_eq!(error.status(), Some(503)),
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let put = timeout(Duration::from_secs(5), first_accepted).await.unwrap();
         set_clocks(&scene.cluster, true, 0);
         let delete = request(Method::DELETE, &object).version(put.meta.version_id.as_deref());
         assert_eq!(send(&scene, delete).await.err().and_then(|error| error.status()), Some(403));
