@@ -6,6 +6,6 @@
 
 **Fix.** All go through `repeat`.
 
-**Cost.** An import from a wrong address takes a minute to say so, as it did with `--bucket`.
+**A wrong first fix.** A wrong address or certificate then took a minute to show, and the test of self-signed certificates ran out of time. A first connection that fails is now repeated only four times, within half a second.
 
 **Test.** `test_the_first_request_is_repeated_too`. None cuts a request of `--open`.

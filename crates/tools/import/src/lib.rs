@@ -38,7 +38,6 @@ use crate::gate::Gate;
 use crate::listing::Store;
 pub use crate::opening::open_buckets;
 pub use crate::profile::{follow_profile, public_roots, source_client};
-use crate::retry::Failure;
 
 const BUCKETS_AT_ONCE: usize = 4;
 
@@ -136,8 +135,7 @@ impl Import {
     pub async fn run(self: &Arc<Self>, mut buckets: Vec<String>) -> Result<()> {
         let takes_all = buckets.is_empty();
         if takes_all {
-            let list = |_| async { self.source.bucket_names().await.map_err(Failure::Source) };
-            buckets = self.patiently(list).await.context("cannot list the source's buckets")?;
+            buckets = self.source_buckets().await.context("cannot list the source's buckets")?;
         }
         buckets.sort();
         buckets.dedup();

@@ -1,6 +1,6 @@
 //! Which failures are tried again, which are named, and which end the import.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -14,6 +14,7 @@ use crate::{Import, Problem};
 const TRIES: u32 = 16;
 /// A try that runs out of time counts as so many, since it has taken half a minute or more.
 const TRIES_PER_TIMEOUT: u32 = 4;
+const REPEATS_OF_FIRST_CONNECTION: usize = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// So many in a row mean that a store is down, and not that some of its objects are damaged.
@@ -131,6 +132,21 @@ where
 }
 
 impl Import {
+    /// A source that has never been reached most likely has a wrong address or certificate, so the
+    /// operator soon hears of it.
+    pub(crate) async fn source_buckets(&self) -> Result<Vec<String>, Failure> {
+        let unreached = AtomicUsize::new(0);
+        let list = |_| async {
+            self.source.bucket_names().await.map_err(|error| {
+                let is_last = matches!(error, Error::Unreachable { .. })
+                    && unreached.fetch_add(1, Relaxed) >= REPEATS_OF_FIRST_CONNECTION;
+                let failure = Failure::Source(error);
+                if is_last { Failure::GivenUp(failure.into()) } else { failure }
+            })
+        };
+        self.patiently(list).await
+    }
+
     /// Each try goes to another of Keyfall's nodes.
     pub(crate) async fn patiently<T, F>(&self, attempt: impl Fn(Client) -> F) -> Result<T, Failure>
     where
