@@ -42,7 +42,7 @@ def steal_an_offline_backup(lab: Lab, key: Path) -> tuple[str | Path, ...]:
     lab.order("backup", "create", place, *source, "--offline")
     lab.up()
     shutil.rmtree(place)
-    report = lab.attempt("incident", "open", "--backup", place, "--yes")
+    report = lab.attempt("incident", "open", "--backup", f"key-1:{place}", "--yes")
     require(report.returncode in (0, 3), report.stderr)
     return source
 
