@@ -272,6 +272,26 @@ def test_a_restore_beside_a_dead_storage_node_serves(lab: Lab, zones: str) -> No
     expect(within(45, lambda: bucket.store(1, prefix="later-") or True), "ranges have no leader")
 
 
+@open_bug("restore-beside-dead-node-stops-ranges")
+def test_a_restore_beside_a_dead_node_serves_after_clean_stops(lab: Lab) -> None:
+    lab.found(zones="abcde")
+    lab.bucket("acme").store(1)
+    lab.settle()
+    backup = back_up(lab, "backup")
+    lab.kill("storage-5")
+    restore(lab, backup, backup, backup)
+    for name in (*VOTERS, *STORAGE, "storage-4"):
+        lab.dev("start", name, "--no-wait")
+
+    insist(lab, "node", "resume", "storage-5")
+
+    require(within(60, lambda: lab.member("storage-1")["up"]), "the storage nodes did not start")
+    require(within(60, lambda: lab.member("storage-4")["up"]), "the storage nodes did not start")
+    has_waited = within(60, lambda: "no-quorum" in problems(lab))
+    is_stuck = has_waited and not within(20, lambda: "no-quorum" not in problems(lab))
+    expect(not is_stuck, "ranges have no leader")
+
+
 def test_voters_of_another_restorer_join_a_control_that_serves(lab: Lab) -> None:
     acme(lab, 1)
     lab.order("admin-token", "add", "erin", "--dir", lab.directory)
